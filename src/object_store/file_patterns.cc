@@ -43,22 +43,27 @@ std::vector<std::string> split_components(const std::string& pattern) {
 // The paths that glob could not examine, with errno. Its callbacks have no context argument.
 thread_local std::vector<std::pair<std::string, int>> glob_errors;
 
+bool is_absent_path_error(int error_number) {
+  return absl::c_linear_search(std::array{ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG}, error_number);
+}
+
 void record_glob_error(const char* path) {
   const int error_number = errno;
-  if (!absl::c_linear_search(std::array{ENOENT, ENOTDIR, ELOOP, ENAMETOOLONG}, error_number)) {
-    glob_errors.emplace_back(path, error_number);
-  }
+  if (!is_absent_path_error(error_number)) glob_errors.emplace_back(path, error_number);
   errno = error_number;
 }
 
+// glob takes any failure for an absent path, and examines a link before it matches its name. So a
+// path that cannot be examined counts as a directory, and its error is reported if it matches.
 template <auto stat_function>
 int read_attributes(const char* path, struct stat* attributes) {
   const int result = stat_function(path, attributes);
-  if (result != 0) record_glob_error(path);
-  return result;
+  if (result == 0 || is_absent_path_error(errno)) return result;
+  *attributes = {};
+  attributes->st_mode = S_IFDIR;
+  return 0;
 }
 
-// By default, glob takes any failure of stat for an absent path.
 glob_t make_recording_glob() {
   glob_t state{};
   state.gl_opendir = [](const char* path) -> void* {
@@ -94,8 +99,11 @@ Status append_matches(const std::string& parent, const std::string& component,
   glob_t matches = make_recording_glob();
   ::glob((escaped_parent + component).c_str(),
          GLOB_BRACE | GLOB_TILDE | GLOB_NOSORT | GLOB_ALTDIRFUNC, nullptr, &matches);
-  for (const std::string_view path : std::span(matches.gl_pathv, matches.gl_pathc)) {
-    if (!is_skipped(path)) paths.emplace_back(path);
+  for (const char* path : std::span(matches.gl_pathv, matches.gl_pathc)) {
+    if (is_skipped(path)) continue;
+    struct stat attributes {};
+    if (::stat(path, &attributes) != 0) record_glob_error(path);
+    paths.emplace_back(path);
   }
   ::globfree(&matches);
   for (const auto& [path, error_number] : std::exchange(glob_errors, {})) {

@@ -56,9 +56,23 @@ def test_model_pattern_reports_an_unreadable_directory(tmp_path):
     assert result.returncode == 1 and "Permission denied" in result.stderr, result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/pattern-fails-on-unmatched-link.md")
-def test_pattern_ignores_an_inaccessible_link_that_it_does_not_match(tmp_path):
+def convert_beside_inaccessible_link(tmp_path, pattern, link_name):
     (tmp_path / "data").mkdir()
-    (tmp_path / "data" / "notes.txt").symlink_to("private/web/rows.svm")
-    result = convert_pattern(tmp_path, "[0-9]/web/rows.svm", "private", 0)
+    (tmp_path / "data" / link_name).symlink_to("private/web")
+    return convert_pattern(tmp_path, pattern, "private", 0)
+
+
+DIRECTORY_PATTERNS = ["[0-9]/web/rows.svm", "[0-9]/", "{[0-9]/web,other}/rows.svm"]
+
+
+@pytest.mark.parametrize("pattern", DIRECTORY_PATTERNS)
+def test_pattern_ignores_an_inaccessible_link_that_it_does_not_match(tmp_path, pattern):
+    result = convert_beside_inaccessible_link(tmp_path, pattern, "notes.txt")
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("pattern", [*DIRECTORY_PATTERNS, "{1,2}/web/rows.svm", "[0-9]"])
+def test_pattern_reports_an_inaccessible_link_that_it_matches(tmp_path, pattern):
+    result = convert_beside_inaccessible_link(tmp_path, pattern, "2")
+    assert result.returncode == 1, result.stderr
+    assert "data/2" in result.stderr and "Permission denied" in result.stderr
