@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <filesystem>
 #include <future>
@@ -23,15 +24,19 @@ constexpr base::Duration kProbeInterval = 1s;
 constexpr base::Duration kWarningDelay = 3 * kProbeInterval;
 
 enum class Probe {
-  kRead,   // A network file system asks its server, and a busy local disk does not delay it.
-  kWrite,  // It also blocks on a frozen file system, where the blocked process cannot exit.
+  kRead,   // A network file system asks its server.
+  kWrite,  // It also blocks on a hung disk or a frozen file system.
 };
+
+// Separate from base::file_progress_count, since answered reads say nothing about a blocked write.
+std::atomic<uint64_t> probe_lookup_count = 0;
 
 // A call with the whole path would send several requests, and hide the answers to all but the last.
 void read_statistics(const std::filesystem::path& directory) {
   int descriptor = ::open(directory.is_absolute() ? "/" : ".", O_PATH | O_CLOEXEC);
   for (const std::filesystem::path& name : directory.relative_path()) {
-    const int child = base::count_file_call(::openat(descriptor, name.c_str(), O_PATH | O_CLOEXEC));
+    const int child = ::openat(descriptor, name.c_str(), O_PATH | O_CLOEXEC);
+    ++probe_lookup_count;
     if (child < 0) break;
     ::close(descriptor);
     descriptor = child;
@@ -47,6 +52,10 @@ void run_probe(Probe probe, const std::string& directory) {
   } else {
     const std::array<timespec, 2> times = {{{0, UTIME_NOW}, {0, UTIME_OMIT}}};
     ::utimensat(AT_FDCWD, directory.c_str(), times.data(), 0);
+    const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return;
+    ::fdatasync(descriptor);
+    ::close(descriptor);
   }
 }
 
@@ -65,17 +74,25 @@ void watch_mount(const std::stop_token& stop_token, Probe probe, const RunOption
   std::future<void> completion;
   base::Duration wait_time = 0s;  // Counted in intervals, so it excludes a pause of this process.
   uint64_t progress_count = 0;
+  // If both probes block, the error names the read.
+  const base::Duration timeout = std::max(options.outage_timeout, kWarningDelay) +
+                                 (probe == Probe::kWrite ? kProbeInterval : 0s);
   while (!stop_condition.wait_for(lock, stop_token, kProbeInterval,
                                   [&] { return stop_token.stop_requested(); })) {
     const uint64_t previous_progress_count = progress_count;
     progress_count = base::file_progress_count;
+    if (probe == Probe::kRead) progress_count += probe_lookup_count;
+    const bool has_progress = progress_count != previous_progress_count;
     if (!completion.valid() || completion.wait_for(0s) == std::future_status::ready) {
-      completion = start_probe(probe, options.output_directory);
+      // A sync would delay the export's own writes.
+      if (probe == Probe::kRead || !has_progress) {
+        completion = start_probe(probe, options.output_directory);
+      }
       wait_time = 0s;
       continue;
     }
     // A slow file system queues the probe behind the export's own calls.
-    if (probe == Probe::kRead && progress_count != previous_progress_count) {
+    if (has_progress) {
       wait_time = 0s;
       continue;
     }
@@ -84,7 +101,7 @@ void watch_mount(const std::stop_token& stop_token, Probe probe, const RunOption
         "the file system of {} has not answered a {} for {} s", options.output_directory,
         probe == Probe::kRead ? "read" : "write", wait_time / 1s);
     if (wait_time == kWarningDelay) spdlog::warn("{}", message);
-    if (probe == Probe::kRead && wait_time >= std::max(options.outage_timeout, kWarningDelay)) {
+    if (wait_time >= timeout) {
       options.on_hung_output(
           make_error(ErrorCode::kUnavailable,
                      "{}; repeat the command once it does, or with another --output", message));

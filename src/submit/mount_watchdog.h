@@ -7,7 +7,7 @@
 namespace spotps::submit {
 
 // Probes the file system of options.output_directory until its destruction. Warns if a probe
-// blocks, and calls options.on_hung_output once a read has blocked for options.outage_timeout
+// blocks, and calls options.on_hung_output once one has blocked for options.outage_timeout
 // during which base::file_progress_count has not changed.
 class MountWatchdog {
  public:

@@ -10,6 +10,7 @@ import signal
 import stat
 import subprocess
 import sys
+import threading
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
@@ -504,6 +505,35 @@ def test_url_without_a_version_is_compared_by_its_contents(storage, cluster, mak
     assert [run_with_key(key) for key in (2, 1, 1, 2)] == [6, 0, 0, 1]
 
 
+def test_check_of_urls_without_a_version_holds_few_segments(storage, cluster, make_arguments):
+    segment_bytes = 4 << 20
+    max_segment_count = 32
+    row = b"1 1:1".ljust(1023) + b"\n"
+    paths = [f"/part-{index}" for index in range(16)]
+    storage.objects = dict.fromkeys(paths, (row * (2 * segment_bytes // len(row) + 1), ""))
+    submitter = cluster.start_submitter(*make_arguments(*[storage.url + path for path in paths]))
+    cluster.wait_for_phase("running")
+    submitter.send_signal(signal.SIGSTOP)
+    cluster.start_worker().wait_for_success()
+    segments = set()  # A slow request is repeated, with the same segment.
+    has_exceeded_limit = threading.Event()
+
+    def record_segment(request):
+        offset = int(re.match(r"bytes=(\d+)", request.headers["Range"])[1])
+        segments.add((request.path, offset // segment_bytes))
+        if len(segments) > max_segment_count:
+            has_exceeded_limit.set()
+        return True
+
+    storage.select_request_fault = barrier = RequestBarrier(record_segment)
+    submitter.send_signal(signal.SIGCONT)
+    barrier.wait_for_request()
+    is_bounded = not has_exceeded_limit.wait(timeout=2)
+    barrier.release_requests()
+    submitter.wait_for_success()
+    assert is_bounded and len(segments) == 3 * len(paths)
+
+
 @pytest.mark.parametrize("query, expected_download_count", [
     ("token=1", 1), ("X-Amz-Signature=1&x-id=GetObject&response-content-disposition=inline", 0)])
 def test_url_is_hashed_at_most_once(storage, cluster, make_arguments, query,
@@ -688,10 +718,35 @@ def test_export_that_makes_progress_does_not_time_out(
     assert read_key_counts(tmp_path / "out") == {0: 10}
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
-                   reason="only a blocked read of the output ends the command")
 def test_submitter_gives_up_on_an_output_whose_writes_hang(start_hung_export, cluster):
     assert start_hung_export(cluster, "hang").wait_for_exit(timeout_seconds=12) == 1
+
+
+@pytest.fixture
+def mounted_output(tmp_path):
+    """Mounts a new file system at the output directory."""
+    image_path, output_directory = tmp_path / "image", tmp_path / "out"
+    output_directory.mkdir()
+    for command in (["mkfs.ext4", "-q", image_path, "16M"],
+                    ["mount", "-o", "loop", image_path, output_directory]):
+        if not shutil.which(command[0]) or subprocess.run(command).returncode != 0:
+            pytest.skip("cannot mount a loop device")
+    yield output_directory
+    subprocess.run(["fsfreeze", "--unfreeze", output_directory])
+    subprocess.run(["umount", "--lazy", output_directory], check=True)
+
+
+@pytest.mark.skipif(os.environ.get("SPOTPS_LONG_TESTS") != "1",
+                    reason="requires SPOTPS_LONG_TESTS=1")
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired,
+                   reason="journal/bugs/hung-output-blocks-submit.md")
+def test_submitter_gives_up_on_a_frozen_output(cluster, mounted_output, make_arguments, tmp_path):
+    arguments = make_arguments(write_parts(tmp_path / "input", [10], encode=bytes))
+    cluster.seal_job(*arguments)
+    subprocess.run(["fsfreeze", "--freeze", mounted_output], check=True)
+    submitter = cluster.start_submitter(*arguments, "--outage-timeout-seconds", 3)
+    wait_until(lambda: "repeat the command once it does" in submitter.read_log(), "the error")
+    assert submitter.wait_for_exit(timeout_seconds=5) == 1
 
 
 def seal_job_and_delete_its_input(cluster, directory):
