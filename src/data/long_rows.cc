@@ -11,6 +11,7 @@
 #include "data/input_files.h"
 #include "data/input_segments.h"
 #include "data/range_scan.h"
+#include "object_store/read_buffer.h"
 
 namespace spotps::data {
 namespace {
@@ -35,13 +36,15 @@ double get_density(const StoredRange& range) {
   return static_cast<double>(range.byte_count) / range.positions.get_length();
 }
 
-// Returns the indexes of the densest local files whose positions are rows, ascending.
+// The worker that reads a malformed range reports it. Skipping an outage would wait once per file.
+bool is_outage(const Status& status) { return status.code() == ErrorCode::kUnavailable; }
+
+// Returns the indexes of the densest files whose positions are rows, ascending.
 std::vector<int> select_files(const pb::Manifest& manifest) {
   std::vector<int> indexes;
   for (int index = 0; index < manifest.files_size(); ++index) {
     const pb::InputFile& file = manifest.files(index);
-    if (!is_text_file(file) && !object_store::is_url(file.location()) &&
-        get_file_range(manifest, index).get_length() > 0) {
+    if (!is_text_file(file) && get_file_range(manifest, index).get_length() > 0) {
       indexes.push_back(index);
     }
   }
@@ -61,30 +64,31 @@ Result<std::vector<StoredRange>> list_file_ranges(const pb::Manifest& manifest, 
 }
 
 // Returns ascending, non-empty ranges of the manifest's positions.
-std::vector<StoredRange> list_stored_ranges(const pb::Manifest& manifest) {
+Result<std::vector<StoredRange>> list_stored_ranges(const pb::Manifest& manifest) {
   const std::vector<int> file_indexes = select_files(manifest);
   std::vector<StoredRange> ranges;
   const auto list_file = [&](uint64_t index, int) -> Result<base::Completion> {
     const uint64_t offset = get_file_range(manifest, file_indexes[index]).begin;
-    return base::Completion(
-        [&ranges, offset, file_ranges = list_file_ranges(manifest, file_indexes[index])] {
-          if (!file_ranges.ok()) return Status();
-          for (const auto& [positions, byte_count] : *file_ranges) {
-            if (positions.get_length() == 0) continue;
-            ranges.push_back({{offset + positions.begin, offset + positions.end}, byte_count});
-          }
-          return Status();
-        });
+    auto file_ranges = list_file_ranges(manifest, file_indexes[index]);
+    if (is_outage(file_ranges.status())) return file_ranges.status();
+    return base::Completion([&ranges, offset, file_ranges = std::move(file_ranges)] {
+      if (!file_ranges.ok()) return Status();
+      for (const auto& [positions, byte_count] : *file_ranges) {
+        if (positions.get_length() == 0) continue;
+        ranges.push_back({{offset + positions.begin, offset + positions.end}, byte_count});
+      }
+      return Status();
+    });
   };
-  const int thread_count =
-      count_sampling_threads(manifest.reader_byte_count(), base::get_cpu_count());
-  SPOTPS_CHECK(base::run_ordered_tasks(file_indexes.size(), thread_count, list_file).ok());
+  const int thread_count = count_sampling_threads(
+      manifest.reader_byte_count(), std::max<int>(base::get_cpu_count(), base::kIoThreadCount));
+  RETURN_IF_ERROR(base::run_ordered_tasks(file_indexes.size(), thread_count, list_file));
   return ranges;
 }
 
 // Returns the dense ranges, and those long enough for their mean to hide long rows, densest first.
-std::vector<Candidate> list_candidates(const pb::Manifest& manifest, uint64_t unit_length) {
-  const std::vector<StoredRange> ranges = list_stored_ranges(manifest);
+std::vector<Candidate> list_candidates(const std::vector<StoredRange>& ranges,
+                                       uint64_t unit_length) {
   double byte_count = 0;
   double position_count = 0;
   for (const StoredRange& range : ranges) {
@@ -113,7 +117,9 @@ std::vector<Candidate> list_candidates(const pb::Manifest& manifest, uint64_t un
 
 }  // namespace
 
-LongRows LongRows::scan(const pb::Manifest& manifest, uint64_t unit_length) {
+Result<LongRows> LongRows::scan(const pb::Manifest& manifest, uint64_t unit_length) {
+  const auto buffer = object_store::ReadBuffer::get_shared_buffer();  // Keeps remote footers.
+  ASSIGN_OR_RETURN(const std::vector<StoredRange> ranges, list_stored_ranges(manifest));
   LongRows rows;
   const uint64_t step = std::max<uint64_t>(unit_length / kMaxDivisor, 1);
   const std::unique_ptr<ExampleReader> reader = make_example_reader(manifest);
@@ -131,12 +137,16 @@ LongRows LongRows::scan(const pb::Manifest& manifest, uint64_t unit_length) {
     }
     return Status();
   };
-  for (const auto& [range, is_dense] : list_candidates(manifest, unit_length)) {
+  for (const auto& [range, is_dense] : list_candidates(ranges, unit_length)) {
     const uint64_t max_entry_count = is_dense ? kMaxDenseEntryCount : kMaxOtherEntryCount;
     const uint64_t end = range.positions.end;
+    reader->prefetch_ranges({&range.positions, 1});
     for (position = range.positions.begin; position < end && entry_count < max_entry_count;
          position += step) {
-      if (!reader->read_range(position, std::min(position + step, end), sample_batch).ok()) break;
+      const Status status =
+          reader->read_range(position, std::min(position + step, end), sample_batch);
+      if (is_outage(status)) return status;
+      if (!status.ok()) break;
     }
   }
   std::ranges::sort(rows.entries_, {}, &Sample::position);

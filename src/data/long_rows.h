@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "base/errors.h"
 #include "data/manifest.pb.h"
 
 // Positions in binary and Parquet files are rows of any length, so a short range can hold far more
@@ -19,9 +20,9 @@ struct RangeLoad {
 class LongRows {
  public:
   // Decodes a bounded number of features, first the ranges with the most stored bytes per position.
-  // Ranges of unit_length are resolved to 1 / kMaxDivisor of it. Skips what it cannot read, since
-  // the worker that reads it reports the error.
-  static LongRows scan(const pb::Manifest& manifest, uint64_t unit_length);
+  // Ranges of unit_length are resolved to 1 / kMaxDivisor of it. Fails only if the store is
+  // unavailable, and skips any other range that it cannot read.
+  static Result<LongRows> scan(const pb::Manifest& manifest, uint64_t unit_length);
 
   // Returns the largest counts in any `length` consecutive positions.
   RangeLoad find_max_load(uint64_t length) const;

@@ -38,8 +38,6 @@ constexpr uint64_t kMaxCompanionDistance = 8192;  // In units. Bounds a source's
 // The assignments of one message from the coordinator arrive within this time.
 constexpr std::chrono::milliseconds kCompanionDelay(20);
 constexpr size_t kMaxRetainedBufferCount = 2;
-// A unit cannot be divided, so it may exceed the budget.
-constexpr uint64_t kMaxUnitEntryCount = 4 * kMaxRunEntryCount;
 
 // The coordinator retries a split, and needs the error within seconds to name the cause.
 constexpr std::chrono::seconds kRetryTimeout(3);

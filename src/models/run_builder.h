@@ -9,6 +9,8 @@ namespace spotps::models {
 
 // A run ends before it has more entries, which are its rows and features together.
 inline constexpr uint64_t kMaxRunEntryCount = 1 << 25;
+// A worker cannot divide a unit, so it may exceed that count and the memory budget.
+inline constexpr uint64_t kMaxUnitEntryCount = 4 * kMaxRunEntryCount;
 
 // What an attempt needs of a run's rows.
 struct PreparedRun {

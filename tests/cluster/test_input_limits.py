@@ -10,6 +10,7 @@ import pytest
 
 import spotps
 from harness import run_spotps
+from job_commands import read_key_counts
 from parquet_files import write_parquet_files
 from storage_server import make_environment
 from test_input_consistency import convert_text, predict_row, run_train
@@ -215,6 +216,25 @@ def test_burst_of_long_rows_in_compressed_text_trains(tmp_path):
     assert result.returncode in (0, 3), result.stderr
 
 
+COUNTING_WORKER_PROGRAM = """
+import spotps
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        unit.update("counts", [1], [len(unit.examples.labels)])
+        unit.push()
+"""
+
+
+def test_custom_job_with_a_burst_of_long_rows_reads_every_row(tmp_path):
+    long_row = f"0,{make_list_text('e')},{make_list_text('e')}\n"
+    arguments = write_burst(tmp_path / "rows.csv.gz", [long_row] * 2100)
+    (tmp_path / "worker.py").write_text(COUNTING_WORKER_PROGRAM)
+    run_train(tmp_path / "out", *arguments[:arguments.index("--learning-rate")], "--model",
+              "custom", "--table", "counts:int64:1:add", "--unit-size", 8000, "--worker-command",
+              f"{sys.executable} {tmp_path}/worker.py")
+    assert read_key_counts(tmp_path / "out") == {1: 1_000_100}
+
+
 def test_burst_of_new_keys_trains(tmp_path):
     arguments = write_burst(tmp_path / "rows.csv.gz", [
         f"0,{make_list_text(f'{row}e')},{make_list_text('e')}\n" for row in range(230)])
@@ -223,9 +243,9 @@ def test_burst_of_new_keys_trains(tmp_path):
     assert result.returncode in (0, 3), result.stderr
 
 
-def write_parquet_burst(path):
+def write_parquet_burst(path, short_list_length=1):
     """Returns the arguments of an fm job on 15 million distinct keys in 230 consecutive rows."""
-    short_rows = [[row % 10] for row in range(504_000)]
+    short_rows = [list(range(row, row + short_list_length)) for row in range(10)] * 50_400
     long_rows = [list(range(256 * row, 256 * row + 256)) for row in range(230)]
     write_parquet_files((path, {"label": [0, 1] * 499_115,
                                 "a": short_rows + long_rows + short_rows[:494_000],
@@ -241,14 +261,21 @@ def test_burst_of_new_keys_in_parquet_trains(tmp_path):
     assert result.returncode in (0, 3), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/burst-pauses-remote-input.md")
 def test_burst_of_new_keys_in_remote_parquet_trains(server, tmp_path):  # noqa: F811
     arguments = write_parquet_burst(tmp_path / "rows")
     server.put_object("/bucket/clicks", (tmp_path / "rows").read_bytes())
     result = run_spotps("train", "--workers", 1, "--servers", 2, "--coordinator-count", 1,
                         "--output", tmp_path / "out", "--data", "s3://bucket/clicks", *arguments,
                         check=False, env=make_environment(server.url))
+    assert result.returncode in (0, 3), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/burst-pauses-remote-input.md")
+def test_burst_of_new_keys_beyond_the_scan_trains(tmp_path):
+    """The rows before the burst have over 2^26 features."""
+    arguments = write_parquet_burst(tmp_path / "rows", short_list_length=11)
+    result = run_train(tmp_path / "out", "--data", tmp_path / "rows", *arguments, check=False)
     assert result.returncode in (0, 3), result.stderr
 
 

@@ -8,12 +8,15 @@
 
 #include "data/input_files.h"
 #include "data/input_segments.h"
+#include "data/long_rows.h"
 #include "models/custom/custom_manifest.h"
+#include "models/run_builder.h"
 #include "protocol/in_flight_limit.h"
 #include "protocol/table_spec.h"
 #include "protocol/window_state.h"
 #include "submit/planning/plan_predictive_job.h"
 #include "submit/planning/plan_splits.h"
+#include "submit/planning/plan_units.h"
 #include "submit/planning/sampled_rows.h"
 
 namespace spotps::submit {
@@ -137,6 +140,36 @@ void merge_clocks(pb::JobSpec& spec) {
   spec.set_clock_count(unit_count / partition_count);
 }
 
+void plan_clocks(const JobOptions& options, pb::Workload& workload, pb::JobSpec& spec) {
+  divide_input(options, workload, spec);
+  spec.clear_window_unit_count();
+  if (!options.partition_count && !data::has_free_seeks(workload.manifest())) merge_clocks(spec);
+}
+
+// Halves the units until a worker accepts the one with the longest rows. The model may depend on
+// the unit size, so the margin only covers the scan's resolution.
+Status fit_long_rows(JobOptions options, pb::Workload& workload, pb::JobSpec& spec) {
+  constexpr uint64_t kMaxEntryCount = models::kMaxUnitEntryCount / 8 * 7;
+  if (workload.layout().shuffle_block_size() > 0) return {};  // It separates consecutive rows.
+  const pb::Manifest& manifest = workload.manifest();
+  const auto get_row_count = [&] {
+    return static_cast<double>(spec.estimated_example_count()) / spec.partition_count() /
+           spec.clock_count();
+  };
+  const auto get_length = [&] { return data::estimate_position_count(manifest, get_row_count()); };
+  ASSIGN_OR_RETURN(const auto rows, data::LongRows::scan(manifest, get_length()));
+  const double planned_row_count = get_row_count();
+  for (uint32_t divisor = 2;
+       divisor <= std::min<double>(data::LongRows::kMaxDivisor, planned_row_count) &&
+       rows.find_max_load(get_length()).entry_count > kMaxEntryCount;
+       divisor *= 2) {
+    options.unit_size = static_cast<uint32_t>(planned_row_count / divisor);
+    plan_clocks(options, workload, spec);
+  }
+  if (get_row_count() < planned_row_count) log_divided_units(get_row_count(), planned_row_count);
+  return {};
+}
+
 // A worker may skip a table in any epoch, so every epoch counts, and each starts from 0.
 void plan_admission(uint32_t epoch_count, pb::JobSpec& spec) {
   const auto has_admission = [](const pb::TableSpec& table) { return table.admission_count() > 1; };
@@ -180,12 +213,12 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
                        pb::Workload& workload, pb::JobSpec& spec) {
   if (!options.input.locations.empty()) {
     RETURN_IF_ERROR(add_manifest(options, scratch_directory, workload));
-    divide_input(options, workload, spec);
-    if (!options.partition_count && !data::has_free_seeks(workload.manifest())) merge_clocks(spec);
+    plan_clocks(options, workload, spec);
   }
   RETURN_IF_ERROR(add_tables(options, workload, spec));
   if (workload.has_manifest()) {
     RETURN_IF_ERROR(choose_order(options, scratch_directory, spec, workload));
+    RETURN_IF_ERROR(fit_long_rows(options, workload, spec));
     plan_admission(workload.layout().epoch_count(), spec);
     plan_splits(workload, spec);
   }

@@ -70,13 +70,13 @@ uint64_t get_max_pushed_key_count(const pb::TableSpec& table) {
 
 // Returns the power of two by which units of row_count rows must be divided, so that one with the
 // input's longest rows fits in an attempt.
-uint32_t choose_unit_divisor(const pb::Workload& workload, const pb::JobSpec& spec,
-                             double row_count, RowOrder order, bool merges_units) {
+Result<uint32_t> choose_unit_divisor(const pb::Workload& workload, const pb::JobSpec& spec,
+                                     double row_count, RowOrder order, bool merges_units) {
   // Half of what a worker accepts, since the counts are estimates.
   constexpr uint64_t kMaxEntryCount = 2 * models::kMaxRunEntryCount;
   const uint64_t position_count = workload.manifest().position_count();
   const uint64_t unit_length = data::estimate_position_count(workload.manifest(), row_count);
-  const data::LongRows rows = data::LongRows::scan(workload.manifest(), unit_length);
+  ASSIGN_OR_RETURN(const auto rows, data::LongRows::scan(workload.manifest(), unit_length));
   const auto estimate_load = [&](uint64_t length) -> data::RangeLoad {
     if (order != RowOrder::kShuffle) return rows.find_max_load(length);
     const auto [entry_count, key_count] = rows.find_max_load(position_count);
@@ -108,6 +108,11 @@ uint32_t choose_unit_divisor(const pb::Workload& workload, const pb::JobSpec& sp
 double get_min_pass_row_count(const JobOptions& options, const pb::Workload& workload) {
   return options.unit_size ? *options.unit_size
                            : std::min(kMinPlannedRowCount, get_max_row_count(workload));
+}
+
+void log_divided_units(double row_count, double planned_row_count) {
+  spdlog::warn("the input has consecutive long rows, so a unit has {:.0f} rows instead of {:.0f}",
+               row_count, planned_row_count);
 }
 
 void plan_formula_runs(uint32_t keys_per_unit, pb::JobSpec& spec) {
@@ -154,10 +159,10 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   // small job's one partition makes its model the same on any fleet.
   const bool merges_units =
       !options.partition_count && options.policy == pb::POLICY_REASSIGN && !is_small_job(workload);
-  const uint32_t divisor = choose_unit_divisor(workload, spec, unit_row_count, order, merges_units);
+  ASSIGN_OR_RETURN(const uint32_t divisor,
+                   choose_unit_divisor(workload, spec, unit_row_count, order, merges_units));
   if (divisor > 1) {
-    spdlog::warn("the input has consecutive long rows, so a unit has {:.0f} rows instead of {:.0f}",
-                 unit_row_count / divisor, unit_row_count);
+    log_divided_units(unit_row_count / divisor, unit_row_count);
     unit_row_count /= divisor;
     if (merges_units) {
       spec.set_partition_count(

@@ -13,6 +13,8 @@ double get_min_pass_row_count(const JobOptions& options, const pb::Workload& wor
 Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder order,
                   pb::Workload& workload, pb::JobSpec& spec);
 
+void log_divided_units(double row_count, double planned_row_count);
+
 // Lets an integer job without input merge its units into runs.
 void plan_formula_runs(uint32_t keys_per_unit, pb::JobSpec& spec);
 
