@@ -12,4 +12,9 @@ be one real element; refusing every text for a stored list would refuse those.
 
 **Fix:** the model also records the hashes of up to 256 frequent elements. A sampled file is refused if it has no cell that is split, and such a
 separator splits over 5% of its cells, and at least two, into these elements only. `Predictor` sees one cell, and the same text
-[may be a new element](new-list-element-refused.md), which must be accepted; no rule can do both. **Cost:** at most 32 KiB in a job's specification.
+[may be a new element](new-list-element-refused.md), which must be accepted.
+
+**No further fix is possible.** After training on the elements `video`, `games` and `los angeles`, the text `video games` is either a new element, which must be
+accepted, or the list `["video", "games"]` joined by a space, which must be refused. The model and the argument of `predict` have the same bytes in both cases.
+
+**Cost:** at most 32 KiB in a job's specification.

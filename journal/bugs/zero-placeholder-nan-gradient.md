@@ -12,7 +12,8 @@
 
 **Fix:** during a unit, a hook replaces its gradient with 1e-18.
 
-The report also showed that a strict `load_state_dict` into a module without the embedding fails. That stays: without the entry, programs that look up
-each parameter's name in `state_dict()` fail.
+The report also showed that a strict `load_state_dict` into a module without the embedding fails. No fix serves all programs. A loop over `parameters()` can
+[freeze an embedding](frozen-embedding-is-trained.md) only if it has a parameter, and programs look up each parameter's name in `state_dict()`, so the entry must exist.
+The parent module creates that dictionary, and the loading module runs no code of spotps, so nothing can hide the entry from it.
 
 **Cost:** a program that normalizes each gradient and then clips their total norm counts one more for each embedding.

@@ -175,13 +175,54 @@ def test_model_without_a_unit_takes_a_duration_only_as_a_count(tmp_path):
         predictor.predict([{"value": datetime.timedelta(seconds=7)}])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/predictor-refuses-durations.md")
-def test_duration_has_one_key_in_files_with_different_units(tmp_path):
-    paths = [tmp_path / unit for unit in ("us", "ns")]
-    write_parquet_files(*((path, {"label": [1], "value": [datetime.timedelta(seconds=1)]},
-                           {"types": {"value": f"duration[{path.name}]"}}) for path in paths))
-    assert read_keys(paths[0]) == read_keys(paths[1])
+def write_durations(directory, units):
+    """Writes the same rows in each unit, and returns the paths."""
+    paths = [directory / f"{unit}.parquet" for unit in units]
+    values = [datetime.timedelta(seconds=seconds) for seconds in (-60, 20)]
+    write_parquet_files(*((path, {"label": [0, 1] * 100, "value": values * 100},
+                           {"types": {"value": f"duration[{path.stem}]"}}) for path in paths))
+    return paths
+
+
+@pytest.mark.parametrize("trained_file_count", [1, 3])
+def test_duration_has_one_key_in_files_with_different_units(tmp_path, trained_file_count):
+    paths = write_durations(tmp_path, ["us", "ns", "s"])
+    job = FinishedJob(tmp_path / "out", "--data", *paths[:trained_file_count])
+    keys = [read_keys(path, "--model", job.model_directory) for path in paths]
+    assert keys[0] == keys[1] == keys[2]
+    (table,) = spotps.load_model(job.model_directory).tables.values()
+    assert len(table) == 3  # With the intercept.
+    expected_predictions = spotps.Predictor(job.model_directory).predict(
+        [{"value": datetime.timedelta(seconds=seconds)} for seconds in (-60, 20)])
+    assert expected_predictions[0] < 0.2 < 0.8 < expected_predictions[1]
+    for path in paths:
+        assert job.predict_rows(path)[:2] == pytest.approx(expected_predictions, abs=1e-6)
+
+
+@pytest.mark.parametrize("input_kind", ["parquet", "changed", "csv", "converted"])
+def test_warm_start_keeps_the_unit_of_durations(tmp_path, input_kind):
+    first_path, path = write_durations(tmp_path, ["s", "ns"])
+    first_job = FinishedJob(tmp_path / "first", "--data", first_path)
+    if input_kind in ("csv", "converted"):
+        path = tmp_path / "rows.csv"
+        path.write_text("label,value\n" + "0,-60\n1,20\n" * 100)
+    if input_kind == "converted":
+        run_convert(path)
+        path = f"{path}.spotps"
+    options = ["--accept-column-changes", "value"] if input_kind == "changed" else []
+    job = FinishedJob(tmp_path / "second", "--data", path, *options,
+                      "--init-model", first_job.model_directory)
+    predictions = spotps.Predictor(job.model_directory).predict(
+        [{"value": 20}, {"value": datetime.timedelta(seconds=20)}])
+    assert predictions[0] == predictions[1] > 0.8
+
+
+def test_file_that_was_converted_with_another_unit_is_refused(tmp_path):
+    first_path, path = write_durations(tmp_path, ["s", "ns"])
+    job = FinishedJob(tmp_path / "out", "--data", first_path)
+    run_convert(path)
+    result = run_convert(f"{path}.spotps", "--model", job.model_directory, check=False)
+    assert 'column "value" counts durations in units of 1 ns' in result.stderr
 
 
 def test_predictor_scores_the_bytes_of_a_uuid_as_predict_does(tmp_path):
@@ -229,7 +270,6 @@ def test_null_token_shows_the_reading_version_of_converted_criteo(tmp_path, enco
     assert ("has the keys of reading version 3" in result.stderr) == is_refused
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/warm-start-forgets-duration-unit.md")
 def test_warm_start_on_null_durations_keeps_their_unit(tmp_path):
     paths = [tmp_path / "1.parquet", tmp_path / "2.parquet"]
     write_parquet_files(*(

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/hash.h"
+#include "data/features/duration_units.h"
 #include "data/features/feature_encoder.h"
 #include "data/features/field_coverage.h"
 #include "data/features/value_changes.h"
@@ -189,6 +190,7 @@ Status check_column_profiles(const pb::InputSchema& schema, const TableSample& s
 }
 
 void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) {
+  const pb::InputSchema previous_schema = schema;
   schema.clear_profiles();
   pb::InputSchema version_1_schema = schema;
   version_1_schema.set_reading_version(std::min(schema.reading_version(), 1U));
@@ -225,6 +227,7 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
     profile.set_name(column.name);
     *schema.add_profiles() = std::move(profile);
   }
+  inherit_duration_units(previous_schema, schema);
 }
 
 Status check_empty_columns(const std::map<std::string, std::string>& locations_by_column,

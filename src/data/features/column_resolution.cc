@@ -8,6 +8,7 @@
 #include "data/features/column_alphabet.h"
 #include "data/features/column_contract.h"
 #include "data/features/column_selection.h"
+#include "data/features/duration_units.h"
 #include "data/features/feature_encoder.h"
 #include "data/text/tokens.h"
 
@@ -120,6 +121,7 @@ class ColumnResolver {
   Result<TableSample*> get_table_sample() {
     if (!sample_) {
       ASSIGN_OR_RETURN(sample_, read_sample_());
+      resolve_duration_units(options_.model_schema, *sample_);
     }
     return &*sample_;
   }

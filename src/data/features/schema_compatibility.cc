@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "data/features/duration_units.h"
 #include "data/features/feature_encoder.h"
 #include "data/text/tokens.h"
 
@@ -227,6 +228,14 @@ Status check_same_column_types(const pb::InputSchema& model_schema,
                         quote_text(expected.name));
     }
     const Column& actual = input.get_columns()[*index];
+    if (actual.duration_unit_ns != 0 && expected.duration_unit_ns != 0 &&
+        actual.duration_unit_ns != expected.duration_unit_ns) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "column {} counts durations in units of {} ns; expected {} ns (convert "
+                        "every file with one --model, or read the Parquet files)",
+                        quote_text(expected.name), actual.duration_unit_ns,
+                        expected.duration_unit_ns);
+    }
     std::string actual_type = describe_type(actual);
     std::string expected_type = describe_type(expected);
     if (have_other_boolean_keys(actual, expected) || have_other_boolean_keys(expected, actual)) {
@@ -364,6 +373,7 @@ Status apply_model_schema(InputOptions& options) {
   remove_elements(*schema.mutable_profiles(), [&](const pb::ColumnProfile& profile) {
     return changed_names.contains(profile.name());
   });
+  inherit_duration_units(model_schema, schema);
   schema.MergeFrom(given_schema);
   if (!is_text_format(schema.format())) schema.set_format(model_schema.format());
   remove_duplicates(schema);
@@ -392,7 +402,10 @@ Status apply_binary_schema(const pb::InputSchema& binary_schema,
     schema = binary_schema;
     schema.MergeFrom(given_schema);
     schema.set_format(format);
-    if (options.model_schema) schema.set_reading_version(options.model_schema->reading_version());
+    if (options.model_schema) {
+      schema.set_reading_version(options.model_schema->reading_version());
+      inherit_duration_units(*options.model_schema, schema);
+    }
     remove_duplicates(schema);
   }
   if (rate != 0) schema.set_negative_sampling_rate(rate);

@@ -152,12 +152,7 @@ void append_file_sample(const std::string& location, TableSample&& file_sample,
                         TableSample& sample) {
   for (auto& [name, part] : file_sample) {
     ColumnSample& column = sample[name];
-    if (!part.cells.empty()) {
-      const bool has_one_unit =
-          column.cells.empty() || column.duration_unit_ns == part.duration_unit_ns;
-      column.duration_unit_ns = has_one_unit ? part.duration_unit_ns : 0;
-    }
-    column.files.push_back({location, part.file_kind, part.cells.size()});
+    column.files.push_back({location, part.file_kind, part.cells.size(), part.duration_unit_ns});
     std::ranges::move(part.cells, std::back_inserter(column.cells));
   }
 }

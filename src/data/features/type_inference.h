@@ -18,6 +18,7 @@ struct SampledFile {
   std::string location;
   StoredKind kind;
   size_t cell_count;
+  uint32_t duration_unit_ns = 0;  // 0 unless the file stores durations.
 
   bool is_list() const { return kind == StoredKind::kList || kind == StoredKind::kFractionList; }
 };
@@ -25,8 +26,8 @@ struct SampledFile {
 struct ColumnSample {
   std::vector<std::string> cells;  // Without the empty ones. A stored list gives its elements.
   StoredKind file_kind = StoredKind::kScalar;  // In the sample of one file.
-  uint32_t duration_unit_ns = 0;   // 0 unless all files with cells have durations of one unit.
-  std::vector<SampledFile> files;  // Set by append_file_sample, in the order of cells.
+  uint32_t duration_unit_ns = 0;               // Of one file, or from resolve_duration_units.
+  std::vector<SampledFile> files;              // Set by append_file_sample, in the order of cells.
 
   bool is_list() const { return std::ranges::any_of(files, &SampledFile::is_list); }
 

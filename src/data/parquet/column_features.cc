@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "data/features/duration_units.h"
+
 namespace spotps::data {
 
 Status ColumnFeatures::read_rows(ColumnCursor& cursor, size_t row_count, RowErrors& errors) {
@@ -108,6 +110,10 @@ void ColumnFeatures::encode_unknown_keys(ColumnCursor& cursor, const EntryBatch&
 Status ColumnFeatures::append_features(ColumnCursor& cursor, size_t index) {
   Cell value = cursor.get_chunk().get_value(index, encoder_.get_reading_version());
   if (is_decimal_) value = encoder_.convert_decimal(column_index_, value);
+  if (stored_unit_ns_ != 0) {
+    value = convert_duration(value, stored_unit_ns_,
+                             encoder_.get_columns()[column_index_].duration_unit_ns);
+  }
   return has_elements_ ? encoder_.encode_element(column_index_, value, features_)
                        : encoder_.encode_cell(column_index_, value, features_);
 }

@@ -18,11 +18,14 @@ class ColumnFeatures {
   // No column has this key.
   static constexpr uint64_t kNoKey = 0;
 
-  ColumnFeatures(const FeatureEncoder& encoder, size_t column_index, const ParquetColumn& stored)
+  // stored_unit_ns is 0 unless the values are durations.
+  ColumnFeatures(const FeatureEncoder& encoder, size_t column_index, const ParquetColumn& stored,
+                 uint32_t stored_unit_ns)
       : encoder_(encoder),
         column_index_(column_index),
         has_elements_(stored.is_list),
         is_decimal_(stored.is_decimal),
+        stored_unit_ns_(stored_unit_ns),
         has_single_keys_(!stored.is_list && encoder.has_single_keys(column_index)) {}
 
   size_t get_column_index() const { return column_index_; }
@@ -52,6 +55,7 @@ class ColumnFeatures {
   size_t column_index_;
   bool has_elements_;  // The file's column is a list, so its values are not split again.
   bool is_decimal_;
+  uint32_t stored_unit_ns_;
   bool has_single_keys_;
   // The feature of each value that was found to have exactly one, else kUnknownKey. With single
   // keys, kNoKey stands for none, and dictionary_values_ is unused.

@@ -22,6 +22,10 @@ class ParquetReader final : public FileReader {
   Status open_table() {
     ASSIGN_OR_RETURN(table_, ParquetTable::open(file_.entry, *file_.source));
     const std::vector<ParquetColumn>& stored_columns = table_->get_columns();
+    const std::vector<uint32_t> duration_units =
+        std::ranges::any_of(encoder_.get_columns(), &Column::duration_unit_ns)
+            ? table_->list_duration_units()
+            : std::vector<uint32_t>(stored_columns.size());
     std::vector<int> indexes;
     for (size_t index = 0; index < encoder_.get_columns().size(); ++index) {
       const Column& column = encoder_.get_columns()[index];
@@ -41,7 +45,7 @@ class ParquetReader final : public FileReader {
       }
       has_lists_ |= stored.is_list || column.is_list;
       indexes.push_back(index);
-      columns_.emplace_back(encoder_, index, stored);
+      columns_.emplace_back(encoder_, index, stored, duration_units[index]);
     }
     table_->select_columns(std::move(indexes));
     return {};

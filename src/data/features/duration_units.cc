@@ -1,0 +1,70 @@
+#include "data/features/duration_units.h"
+
+#include <absl/strings/numbers.h>
+
+#include <set>
+
+#include "data/features/feature_encoder.h"
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+
+Cell convert_duration(const Cell& count, uint32_t stored_unit_ns, uint32_t unit_ns) {
+  const int64_t* const number = std::get_if<int64_t>(&count);
+  if (number == nullptr || stored_unit_ns == 0 || unit_ns == 0) return count;
+  if (stored_unit_ns < unit_ns) {
+    const int64_t divisor = unit_ns / stored_unit_ns;
+    if (*number % divisor == 0) return *number / divisor;
+    return static_cast<double>(static_cast<long double>(*number) / divisor);
+  }
+  const int64_t factor = stored_unit_ns / unit_ns;
+  if (int64_t product = 0; !__builtin_mul_overflow(*number, factor, &product)) return product;
+  return static_cast<double>(static_cast<long double>(*number) * factor);
+}
+
+void resolve_duration_units(const std::optional<pb::InputSchema>& model_schema,
+                            TableSample& sample) {
+  std::map<std::string, uint32_t> model_units;
+  if (model_schema) {
+    for (const Column& column : make_feature_columns(*model_schema))
+      model_units[convert_to_lowercase(column.name)] = column.duration_unit_ns;
+  }
+  for (auto& [name, column] : sample) {
+    std::set<uint32_t> units;
+    for (const SampledFile& file : column.files) units.insert(file.duration_unit_ns);
+    units.erase(0);
+    const auto model_unit = model_units.find(name);
+    const bool is_new = model_unit == model_units.end();
+    column.duration_unit_ns = is_new ? 0 : model_unit->second;
+    if (units.empty()) continue;
+    if (is_new || (column.duration_unit_ns == 0 && units.size() == 1))
+      column.duration_unit_ns = *units.begin();
+    size_t offset = 0;
+    for (const SampledFile& file : column.files) {
+      for (std::string& cell : std::span(column.cells).subspan(offset, file.cell_count)) {
+        if (int64_t count = 0; file.duration_unit_ns != 0 && absl::SimpleAtoi(cell, &count)) {
+          cell =
+              format_cell(convert_duration(count, file.duration_unit_ns, column.duration_unit_ns));
+        }
+      }
+      offset += file.cell_count;
+    }
+  }
+}
+
+void inherit_duration_units(const pb::InputSchema& model_schema, pb::InputSchema& schema) {
+  NameSet names(schema.feature_columns());
+  names.insert_all(schema.optional_columns());
+  for (const pb::ColumnProfile& model_profile : model_schema.profiles()) {
+    if (model_profile.duration_unit_ns() == 0 || !names.contains(model_profile.name())) continue;
+    auto& profiles = *schema.mutable_profiles();
+    const auto entry = std::ranges::find_if(profiles, [&](const pb::ColumnProfile& profile) {
+      return convert_to_lowercase(profile.name()) == convert_to_lowercase(model_profile.name());
+    });
+    pb::ColumnProfile& profile = entry == profiles.end() ? *profiles.Add() : *entry;
+    profile.set_name(model_profile.name());
+    profile.set_duration_unit_ns(model_profile.duration_unit_ns());
+  }
+}
+
+}  // namespace spotps::data
