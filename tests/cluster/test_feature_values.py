@@ -15,7 +15,8 @@ def write_real_column(path, row_count, seed, scale):
 @pytest.mark.parametrize("model", ["lr", "fm"])
 @pytest.mark.parametrize("scales", [
     (1e-8, 1e-6, 1e6, 1e18),
-    pytest.param((1e-12,), marks=pytest.mark.xfail(
+    (1e-12,),
+    pytest.param((1e-16,), marks=pytest.mark.xfail(
         strict=True, reason="journal/bugs/small-values-are-not-learnt.md"))])
 def test_scaling_a_real_column_does_not_change_the_loss(tmp_path, model, scales):
     def compute_loss(scale):
@@ -65,24 +66,52 @@ def test_rows_that_repeat_a_feature_do_not_ruin_the_factors(tmp_path, repeat_cou
     assert compute_loss("repeated", lines) < 1.01 * expected
 
 
-@pytest.mark.parametrize("residue", [
-    "constant", "noise", "correlated", "difference", "scaled",
-    pytest.param("float32", marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/scaled-residue-gets-huge-weight.md"))])
+def assert_later_values_are_ignored(directory, columns, *arguments):
+    job = FinishedJob(directory / "out", "--real-columns", "x", *arguments,
+                      "--data", write_csv(directory / "train.csv", columns))
+    expected, actual = (
+        job.predict_rows(write_csv(directory / "later.csv", columns | {"x": np.full(100, value)}))
+        for value in (0, 1))
+    assert np.abs(actual - expected).max() < 0.01
+
+
+@pytest.mark.parametrize("residue", ["constant", "noise", "correlated", "difference", "scaled",
+                                     "float32", "scaled float32", "float32 times a varying rate"])
 def test_rounding_residue_does_not_change_predictions_for_later_values(tmp_path, residue):
     columns = draw_clicks(50_000, 1, (50, 20))
     prices = 999.99 + 1000 * columns["c1"]
     difference, float32_difference = (
         array * 1.19 - (array + array * 0.19) for array in (prices, prices.astype(np.float32) / 64))
+    rates = np.random.default_rng(3).uniform(1, 2, 50_000)
     values = {"constant": np.full(50_000, -2.4e-12),
               "difference": difference,
               "scaled": 1.08 * difference,
               "float32": float32_difference,
+              "scaled float32": 10.8 * float32_difference,
+              "float32 times a varying rate": rates * float32_difference,
               "noise": np.random.default_rng(2).normal(0, 1e-12, 50_000),
               "correlated": np.sin(np.pi * columns["c1"])}[residue]
-    job = FinishedJob(tmp_path / "out", "--real-columns", "x",
-                      "--data", write_csv(tmp_path / "train.csv", columns | {"x": values}))
+    assert_later_values_are_ignored(tmp_path, columns | {"x": values})
+
+
+@pytest.mark.parametrize("step", [2.0**-40, pytest.param(2.0**-17, marks=pytest.mark.xfail(
+    strict=True, reason="journal/bugs/scaled-residue-gets-huge-weight.md"))])
+def test_residue_of_an_omitted_column_does_not_change_later_predictions(tmp_path, step):
+    columns = draw_clicks(50_000, 1, (50, 3))
+    columns["x"] = 1.08 * step * columns.pop("c1")
+    assert_later_values_are_ignored(tmp_path, columns)
+
+
+def test_fm_learns_a_small_column_that_matters_only_in_pairs(tmp_path):
+    def write_rows(row_count, seed, scale):
+        signs = np.random.default_rng(seed + 100).choice([-1, 1], (2, row_count))
+        columns = draw_clicks(row_count, seed, (50,), bias=signs[0] * signs[1])
+        return write_csv(tmp_path / f"{seed}.csv",
+                         columns | {"side": signs[0], "x": signs[1] * scale})
+
     expected, actual = (
-        job.predict_rows(write_csv(tmp_path / "later.csv", columns | {"x": np.full(100, value)}))
-        for value in (0, 1))
-    assert np.abs(actual - expected).max() < 0.01
+        FinishedJob(tmp_path / f"out-{scale}", "--model", "fm", "--real-columns", "x",
+                    "--data", write_rows(50_000, 1, scale),
+                    "--validation", write_rows(10_000, 2, scale)
+                    ).read_report()["validation_log_loss"] for scale in (1, 0.003))
+    assert actual == pytest.approx(expected, rel=0.005)

@@ -16,7 +16,8 @@ double get_min_key_scale(const pb::TrainingSettings& training, uint64_t key, dou
   const auto entry = std::lower_bound(keys.begin(), keys.end(), key);
   const double scale = training.value_scale() / count;
   if (entry == keys.end() || *entry != key || count == 1) return scale;
-  return std::min<double>(scale, training.small_value_scales(entry - keys.begin()));
+  const double listed_scale = training.small_value_scales(entry - keys.begin());
+  return listed_scale == training.value_scale() ? listed_scale : std::min(scale, listed_scale);
 }
 
 // A key's scale is the input's, unless the root mean square of its nonzero values is far from that.

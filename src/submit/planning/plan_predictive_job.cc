@@ -16,6 +16,7 @@
 #include "submit/planning/plan_delay.h"
 #include "submit/planning/plan_table.h"
 #include "submit/planning/plan_units.h"
+#include "submit/planning/small_values.h"
 
 namespace spotps::submit {
 namespace {
@@ -106,6 +107,7 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   }
   ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
+  plan_small_values(options, sample, workload);
   std::vector<float> key_scales;
   models::normalize_examples(workload.training(), sample.examples, key_scales);
   const bool has_one_epoch = options.epoch_count

@@ -9,7 +9,6 @@
 #include "base/heap_prefault.h"
 #include "data/input_segments.h"
 #include "models/input_sample.h"
-#include "models/training/normalization.h"
 
 namespace spotps::submit {
 namespace {
@@ -68,76 +67,6 @@ float measure_value_scale(const SampledRows& sample) {
   }
   const auto scale = static_cast<float>(std::sqrt(square_sum / std::max(count, 1.0)));
   return std::isnormal(scale * scale) ? scale : 1;
-}
-
-// Whether value is a small multiple of a power of two, like the difference of two roundings of one
-// number. The tolerance allows for text with 6 significant digits.
-bool has_few_significant_bits(double value) {
-  int exponent = 0;
-  const double multiple = 64 * std::frexp(value, &exponent);
-  return std::abs(multiple - std::rint(multiple)) < 4e-4;
-}
-
-// Lists the most frequent keys whose values are too small for a run to scale up by itself, and
-// predict the label. Scaling up rounding residue would give a huge weight to later ordinary values.
-void add_small_value_keys(const SampledRows& sample, pb::TrainingSettings& training) {
-  constexpr size_t kMaxKeyCount = 1024;  // Bounds the size of the JobSpec.
-  constexpr uint32_t kMinCount = 32;
-  constexpr double kMaxScaleFraction = 1.0 / 64;
-  constexpr double kMinScale = 1e-8;  // Above the rounding errors of doubles up to 1e7.
-  constexpr double kMinStandardScore = 4;
-  constexpr double kMaxResidueFraction = 0.9;
-  struct KeyValues {
-    uint64_t key = 0;
-    uint32_t count = 0;
-    uint32_t residue_count = 0;
-    double sum = 0;
-    double square_sum = 0;
-    double product_sum = 0;  // With the centered label.
-
-    double get_scale() const { return models::kMaxScaleRatio * std::sqrt(square_sum / count); }
-  };
-  const models::UnitExamples& examples = sample.examples;
-  if (examples.values.empty()) return;
-  const auto labels = std::span(examples.labels).first(sample.input_row_count);
-  const double row_count = std::max<double>(labels.size(), 1);
-  const double mean_label = std::accumulate(labels.begin(), labels.end(), 0.0) / row_count;
-  double label_variance = 0;
-  std::vector<KeyValues> keys(examples.keys.size());
-  for (size_t row = 0; row < labels.size(); ++row) {
-    const double centered_label = labels[row] - mean_label;
-    label_variance += centered_label * centered_label / row_count;
-    for (size_t offset = examples.row_offsets[row]; offset < examples.row_offsets[row + 1];
-         ++offset) {
-      const double value = examples.values[offset];
-      KeyValues& key = keys[examples.key_indexes[offset]];
-      key.count += value != 0;
-      key.residue_count += value != 0 && std::abs(value) < 1 && has_few_significant_bits(value);
-      key.sum += value;
-      key.square_sum += value * value;
-      key.product_sum += value * centered_label;
-    }
-  }
-  const auto predicts_label = [&](const KeyValues& key) {
-    // For a constant key, the difference and product_sum are both rounding errors.
-    const double centered_square_sum =
-        std::max(key.square_sum - key.sum * key.sum / row_count, key.square_sum / row_count);
-    return std::abs(key.product_sum) >
-           kMinStandardScore * std::sqrt(centered_square_sum * label_variance);
-  };
-  for (size_t index = 0; index < keys.size(); ++index) keys[index].key = examples.keys[index];
-  std::erase_if(keys, [&](const KeyValues& key) {
-    return key.count < kMinCount || key.get_scale() < kMinScale ||
-           key.residue_count > kMaxResidueFraction * key.count ||
-           key.get_scale() > kMaxScaleFraction * training.value_scale() || !predicts_label(key);
-  });
-  std::ranges::stable_sort(keys, std::greater(), &KeyValues::count);
-  keys.resize(std::min(keys.size(), kMaxKeyCount));
-  std::ranges::sort(keys, {}, &KeyValues::key);
-  for (const KeyValues& key : keys) {
-    training.add_small_value_keys(key.key);
-    training.add_small_value_scales(key.get_scale());
-  }
 }
 
 // Returns the divisor with which squared gradients add up to the curvature, as they do without
@@ -288,7 +217,6 @@ pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType lab
   const auto weight_scale = static_cast<float>(measure_weight_scale(sample, mean));
   training.set_weight_scale(weight_scale > 0 && std::isfinite(weight_scale) ? weight_scale : 1);
   training.set_value_scale(measure_value_scale(sample));
-  add_small_value_keys(sample, training);
   return training;
 }
 

@@ -161,6 +161,12 @@ class Search {
     return trials[0].loss > (1 + kMargin) * trials[1].loss + kPriorStrength;
   }
 
+  double measure_default_loss() {
+    if (held_out_rows_.empty() || training_rows_.empty()) return HUGE_VAL;
+    const Trial trial = run_trials({defaults_})[0];
+    return trial.loss + trial.other_fold_loss;
+  }
+
  private:
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
   // The final rows alone show only one moment of a changing input.
@@ -519,6 +525,12 @@ Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Work
   fixed_options.learning_rate = defaults.learning_rate;
   fixed_options.factor_learning_rate = defaults.factor_learning_rate;
   return Search(fixed_options, workload, sample, defaults).run();
+}
+
+double measure_default_loss(const JobOptions& options, const pb::Workload& workload,
+                            const SampledRows& sample) {
+  return Search(options, workload, sample, make_defaults(options, workload, sample))
+      .measure_default_loss();
 }
 
 }  // namespace spotps::submit

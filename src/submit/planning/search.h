@@ -34,4 +34,8 @@ struct Hyperparameters {
 Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
                                        const SampledRows& sample);
 
+// Returns the held-out loss of the search's first candidate. Same requirements.
+double measure_default_loss(const JobOptions& options, const pb::Workload& workload,
+                            const SampledRows& sample);
+
 }  // namespace spotps::submit
