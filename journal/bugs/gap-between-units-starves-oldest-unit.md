@@ -1,17 +1,20 @@
 # Workers that spend 6 s between units pass the oldest unit around
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** a tester of the fixes
-- **Test:** `tests/unit/scheduler/faulty_workers_test.cc::FirstGapBetweenUnitsIsNoStall`
-- **Known issue:** A worker's first gap of over 5 s between two units counts as a stall. If all workers have one, a unit can wait 35 s for its start.
+- **Test:** `tests/unit/scheduler/faulty_workers_test.cc::GrantedUnitWaitsForAtMostOneGapBetweenUnits`, `tests/unit/scheduler/faulty_workers_test.cc::FirstGapBetweenUnitsIsNoStall`
 
 A regression of [the fix for a stall between units](stall-between-units.md). A queued unit was revoked after 5 s and went to a
 worker at the start of its own gap, again and again. With three healthy workers one unit waited 84 s, among 20 to 28
-reassignments in 100 s.
+reassignments in 100 s. A limit of 1.5 times the worker's recent gaps left 35 s, and hid a second stall, so it was removed.
 
-**Partial fix:** the limit is now at least 1.5 times the worker's recent gaps (`UsualGapBetweenUnitsIsNoStall`). The same job has 3
-reassignments, and a unit waits at most 35 s, against 7 s before the regression. A gap without a recent predecessor still looks like a stall.
+**Fix:** the queued unit gets a backup instead of moving, and the attempt that starts first revokes the other. The worker also keeps
+the input that it has read. A gap counts as a fault, and as a reassignment, only if the backup starts first. In the tester's script the longest wait is
+6 s, with no reassignment; before the regression it was 7 s.
 
-**Cost:** after long gaps, a real stall between units is noticed later.
+`FirstGapBetweenUnitsIsNoStall` counted from 1 s on, and so included three reads that move at 3.5 s, long before any gap. It now
+counts from 7 s on, and still fails without the fix.
+
+**Cost:** in a loop with gaps of over 5 s, input is read by several workers.

@@ -92,6 +92,7 @@ void WorkerSession::start(Callbacks callbacks) {
 
 std::optional<Grant> WorkerSession::start_next_attempt(protocol::Clock min_clock,
                                                        protocol::Clock max_clock) {
+  if (std::exchange(has_missed_grant_, false)) schedule_report();
   Attempt* next = nullptr;
   for (auto& [attempt_id, attempt] : attempts_) {
     const protocol::Clock clock = attempt.grant.unit.clock;
@@ -447,7 +448,10 @@ void WorkerSession::revoke_attempt(protocol::AttemptId attempt_id) {
   const auto entry = attempts_.find(attempt_id);
   if (entry == attempts_.end() || std::exchange(entry->second.is_revoked, true)) return;
   notify_event(entry->second, AttemptEvent::kRevoked);
-  if (entry->second.phase == pb::ATTEMPT_QUEUED) return release_attempt(attempt_id);
+  if (entry->second.phase == pb::ATTEMPT_QUEUED) {
+    has_missed_grant_ = true;
+    return release_attempt(attempt_id);
+  }
   push_tracker_.revoke_push(attempt_id);
   start_waiting_push(entry->second);
 }
@@ -571,6 +575,7 @@ void WorkerSession::send_report() {
   report.set_sequence(++report_sequence_);
   report.set_draining(is_draining_);
   report.set_can_load(can_load_);
+  report.set_has_missed_grant(has_missed_grant_);
   input_.fill_report(report, clock_.now());
   report.set_map_version(channels_.get_shard_map().version());
   for (const protocol::ServerId server_id : channels_.list_unresponsive_servers()) {

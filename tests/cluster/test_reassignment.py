@@ -450,7 +450,6 @@ with spotps.Worker(pipeline_depth=1) as worker:
 """
 
 
-@pytest.mark.xfail(strict=False, reason="the backup's wait counts as an outage")
 def test_cut_off_backup_of_a_worker_with_commits_prevents_no_pause(start_spotps, start_process,
                                                                    tmp_path):
     cluster = start_cluster(start_spotps, tmp_path, 15000)

@@ -167,6 +167,7 @@ void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report
   if (report.sequence() >= worker->report_sequence) {
     worker->report_sequence = report.sequence();
     worker->has_unresponsive_server = !report.unresponsive_server_ids().empty();
+    worker->has_missed_grant = report.has_missed_grant();
     worker->can_load = worker->is_loader || report.can_load();
     update_attempts(*worker, report);
     if (!worker->is_loader) {
@@ -186,7 +187,6 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   advance_time(now);
   WorkerState& winner = workers_.at(leases_.at(attempt_id).worker_id);
   const AttemptState attempt = *winner.find_attempt(attempt_id);
-  if (attempt.phase == pb::ATTEMPT_QUEUED) winner.record_gap(now_);  // No report had its start.
   if (attempt.is_backup()) {
     backup_budget_.refund_backup(std::exchange(runs_.at(attempt.units.begin).backup_cost, 0));
   }
@@ -419,8 +419,6 @@ void Scheduler::update_attempts(WorkerState& worker, const pb::WorkerReport& rep
 
 void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
                                const pb::WorkerReport::Attempt& reported_attempt) {
-  if (attempt.phase == pb::ATTEMPT_QUEUED && reported_attempt.phase() != pb::ATTEMPT_QUEUED)
-    worker.record_gap(now_);
   const pb::AttemptPhase previous_phase = std::exchange(attempt.phase, reported_attempt.phase());
   const base::Duration blocked_time = std::chrono::microseconds(reported_attempt.blocked_us());
   attempt.listed_at = now_;
@@ -432,8 +430,29 @@ void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
   if (attempt.phase == previous_phase) return;
   if (attempt.is_reserved) activate_attempt(attempt);
   worker.progressed_at = now_;
-  if (previous_phase == pb::ATTEMPT_QUEUED) attempt.started_at = now_;
+  if (previous_phase == pb::ATTEMPT_QUEUED) {
+    attempt.started_at = now_;
+    revoke_queued_duplicates(worker, attempt);
+  }
   if (attempt.phase == pb::ATTEMPT_PUSHING) timing_.record_computation(worker, attempt);
+}
+
+// Call when the attempt has started. Revokes the queued attempts that were to replace it, or that
+// it replaces.
+void Scheduler::revoke_queued_duplicates(const WorkerState& worker, AttemptState& attempt) {
+  const bool was_overdue = std::exchange(attempt.is_start_overdue, false);
+  const auto attempt_ids = runs_.at(attempt.units.begin).attempt_ids;
+  for (const protocol::AttemptId attempt_id : attempt_ids) {
+    WorkerState& owner = workers_.at(leases_.at(attempt_id).worker_id);
+    const AttemptState& other = *owner.find_attempt(attempt_id);
+    if (owner.id == worker.id || other.phase != pb::ATTEMPT_QUEUED ||
+        !(was_overdue || other.is_start_overdue)) {
+      continue;
+    }
+    withdraw_backup_request(attempt.units.begin);
+    revoke_attempt(owner, attempt_id, now_);
+    update_queues(owner);
+  }
 }
 
 void Scheduler::handle_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure) {
@@ -476,6 +495,9 @@ void Scheduler::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_
       worker.add_compute_time(2 * compute_time);
     }
   }
+  // Only a backup that starts first tells a stall from a gap between units that all workers have.
+  if (attempt.is_start_overdue && runs_.at(attempt.units.begin).attempt_ids.front() == attempt_id)
+    suspend_worker(worker);
   // Other workers got through to the servers while this one waited for them.
   if (attempt.is_late && attempt.is_blocked() && servers_verified_at_ > attempt.blocked_since &&
       attempt.listed_at - attempt.blocked_since > rpc::kHeartbeatInterval &&

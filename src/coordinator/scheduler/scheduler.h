@@ -151,6 +151,7 @@ class Scheduler {
   void update_attempts(WorkerState& worker, const pb::WorkerReport& report);
   void update_attempt(WorkerState& worker, AttemptState& attempt,
                       const pb::WorkerReport::Attempt& reported_attempt);
+  void revoke_queued_duplicates(const WorkerState& worker, AttemptState& attempt);
   void handle_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure);
   void suspend_worker(WorkerState& worker);
   void revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
@@ -258,6 +259,7 @@ class Scheduler {
 
   // stragglers.cc: failure detection, moves, recalls and backups.
   base::TimePoint get_next_check_time(const WorkerState& worker) const;
+  bool has_cut_off_attempt() const;
   void request_server_probes();
   void record_silence(WorkerState& worker);
   size_t count_prior_attempts(const AttemptState& attempt);
@@ -279,6 +281,7 @@ class Scheduler {
   bool has_idle_worker() const;
   bool has_unblocked_worker();
   bool is_waiting_for_outage(const WorkerState& worker) const;
+  bool is_outage_partial() const;
   void check_for_hung_attempts();
   void check_for_hung_reads();
 
@@ -370,6 +373,7 @@ class Scheduler {
   base::TimePoint hang_checked_at_;
   // The last time that a worker rejoined, or waited for the end of an outage.
   std::optional<base::TimePoint> outage_seen_at_;
+  base::TimePoint partial_outage_since_;  // The last time that is_outage_partial was false.
   base::TimePoint next_server_probe_at_;
   WorkerId last_silent_worker_id_ = kNoWorker;
   base::TimePoint silence_seen_at_;

@@ -38,6 +38,7 @@ void Scheduler::tick(base::TimePoint now) {
     if (std::ranges::any_of(
             workers_, [this](const auto& entry) { return is_waiting_for_outage(entry.second); }))
       outage_seen_at_ = now_;
+    if (!is_outage_partial()) partial_outage_since_ = now_;
     check_for_hung_attempts();
     check_for_hung_reads();
     request_server_probes();
@@ -46,18 +47,20 @@ void Scheduler::tick(base::TimePoint now) {
   }
 }
 
-// An idle worker contacts no server, and so looks healthy. When an attempt cannot reach a server,
-// the idle workers find out which of them could take it.
-void Scheduler::request_server_probes() {
-  const auto is_cut_off = [](const auto& entry) {
+bool Scheduler::has_cut_off_attempt() const {
+  return std::ranges::any_of(workers_, [](const auto& entry) {
     return entry.second.has_unresponsive_server && !entry.second.attempts.empty();
-  };
-  if (now_ < next_server_probe_at_ || !pause_reason_.empty() ||
-      std::ranges::none_of(workers_, is_cut_off))
-    return;
+  });
+}
+
+// An idle or hung worker contacts no server, and so seems to reach them. When an attempt cannot,
+// probes show which workers could take it, and whether the servers are the cause.
+void Scheduler::request_server_probes() {
+  if (now_ < next_server_probe_at_ || !pause_reason_.empty() || !has_cut_off_attempt()) return;
   next_server_probe_at_ = now_ + rpc::kReassignmentDeadline / 2;
   for (const auto& [worker_id, worker] : workers_) {
-    if (worker.attempts.empty() && !worker.has_unresponsive_server)
+    if ((worker.attempts.empty() || now_ - worker.progressed_at > rpc::kReassignmentDeadline) &&
+        !worker.has_unresponsive_server)
       effects_.updates[worker_id].set_probes_servers(true);
   }
 }
@@ -123,15 +126,19 @@ void Scheduler::check_worker(WorkerState& worker) {
       attempt.isolated_since = now_;
     }
     if (attempt.is_backup()) attempt.prior_attempt_count = count_prior_attempts(attempt);
-    const Prediction prediction = timing_.predict_finish(worker, attempt, now_);
-    has_missed_deadline |= prediction.misses_deadline && !prediction.is_uncertain;
+    Prediction prediction = timing_.predict_finish(worker, attempt, now_);
+    const bool misses_deadline = prediction.misses_deadline && !prediction.is_uncertain;
+    // The next worker may be at the start of a gap of its own, so a move could delay the unit again
+    // and again. A backup cannot.
+    attempt.is_start_overdue = misses_deadline && !worker.is_silent && worker.is_between_units();
+    if (attempt.is_start_overdue) prediction.remaining_time = Prediction::kInfinite;
+    has_missed_deadline |= misses_deadline && !attempt.is_start_overdue;
     // An attempt that has not started is moved, which repeats no work.
-    const bool is_movable = attempt.phase == pb::ATTEMPT_QUEUED && !prediction.is_uncertain;
+    const bool is_movable = attempt.phase == pb::ATTEMPT_QUEUED && !prediction.is_uncertain &&
+                            !attempt.is_start_overdue;
     const bool is_recall_unanswered =
         attempt.recalled_at && now_ - *attempt.recalled_at >= rpc::kHeartbeatInterval;
     if (is_movable && (has_missed_deadline || is_recall_unanswered)) {
-      if (has_missed_deadline && worker.is_between_units() && !worker.gap_started_at)
-        worker.gap_started_at = worker.progressed_at;
       worker.has_aborted_attempt = true;  // Until its next report.
       revoke_attempt(worker, attempt.id, prediction.delayed_since);
       continue;
@@ -144,6 +151,9 @@ void Scheduler::check_worker(WorkerState& worker) {
     ++index;
   }
   update_stall(worker, has_missed_deadline && !worker.is_silent);
+  const bool is_faulty = worker.is_silent || worker.is_stalled || worker.fault_count > 1;
+  // Other workers read its input too, but without a fault it is still granted what it has ready.
+  worker.is_stalled |= std::ranges::any_of(worker.attempts, &AttemptState::is_start_overdue);
   if (worker.is_silent || worker.is_stalled) {
     unassign_units(worker, protocol::kAllUnits, {.interrupted_at = worker.reported_at});
   }
@@ -151,7 +161,7 @@ void Scheduler::check_worker(WorkerState& worker) {
        open_units_.get_ranges(worker.id).list_overlaps(protocol::kAllUnits)) {
     check_assigned_units(worker, units);
   }
-  if (worker.is_silent || worker.is_stalled || worker.fault_count > 1) count_reassignment(worker);
+  if (is_faulty) count_reassignment(worker);
 }
 
 void Scheduler::update_stall(WorkerState& worker, bool has_missed_deadline) {
@@ -160,7 +170,9 @@ void Scheduler::update_stall(WorkerState& worker, bool has_missed_deadline) {
                        now_ - worker.progressed_at >
                            timing_.get_expected_time(worker) + rpc::kReassignmentDeadline / 2;
   const bool is_disconnected = worker.fault_count > 0 && worker.has_unresponsive_server;
-  worker.is_stalled = has_missed_deadline || is_hung || is_disconnected;
+  const bool ignores_grants =
+      worker.fault_count > 0 && worker.has_missed_grant && worker.attempts.empty() && !is_loading();
+  worker.is_stalled = has_missed_deadline || is_hung || is_disconnected || ignores_grants;
 }
 
 void Scheduler::check_queued_attempt(const WorkerState& worker, AttemptState& attempt,
@@ -390,12 +402,23 @@ bool Scheduler::is_waiting_for_outage(const WorkerState& worker) const {
          });
 }
 
+// Returns whether the servers run, and only some of the workers cannot reach them.
+bool Scheduler::is_outage_partial() const {
+  const auto reaches_servers = [](const auto& entry) {
+    return !entry.second.is_silent && !entry.second.has_unresponsive_server;
+  };
+  return pause_reason_.empty() && has_cut_off_attempt() &&
+         std::ranges::any_of(workers_, reaches_servers);
+}
+
 // Examines the run with the most attempts. Others may only be queued behind it in a pipeline. An
 // attempt that a failover has aborted counts for as long as its worker computes it.
 void Scheduler::check_for_hung_attempts() {
   std::map<UnitIndex, std::vector<UnitTask>> tasks_by_index;
   const bool has_outage = outage_seen_at_ && now_ - *outage_seen_at_ < rpc::kReassignmentDeadline;
   for (const auto& [worker_id, worker] : workers_) {
+    const bool is_isolated =
+        worker.has_unresponsive_server && now_ - partial_outage_since_ > rpc::kReassignmentDeadline;
     for (const UnitTask& task : worker.aborted_computations) {
       if (uncommitted_units_.covers(task.units)) tasks_by_index[task.units.begin].push_back(task);
     }
@@ -403,9 +426,10 @@ void Scheduler::check_for_hung_attempts() {
       const bool is_behind_aborted =
           attempt.phase == pb::ATTEMPT_QUEUED && !worker.aborted_computations.empty();
       // It shows nothing about the unit. is_waiting_for_outage decides whether to wait for it.
-      const bool is_cut_off = !has_outage && attempt.is_blocked() &&
+      const bool is_cut_off = (!has_outage || is_isolated) && attempt.is_blocked() &&
                               now_ - attempt.blocked_since > options_.outage_timeout;
-      if (attempt.is_reserved || is_behind_aborted || is_cut_off) continue;
+      if (attempt.is_reserved || attempt.is_start_overdue || is_behind_aborted || is_cut_off)
+        continue;
       const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
       tasks_by_index[attempt.units.begin].push_back(
           {.units = attempt.units,

@@ -42,9 +42,7 @@ base::Duration get_max_overrun(const RecentDurations& durations, size_t prior_at
 }
 
 bool is_stalled_between_units(const WorkerState& worker, base::TimePoint now) {
-  return now - worker.progressed_at >
-             std::max(rpc::kReassignmentDeadline / 2, worker.recent_gap * 3 / 2) &&
-         worker.is_between_units();
+  return now - worker.progressed_at > rpc::kReassignmentDeadline / 2 && worker.is_between_units();
 }
 
 double get_ratio(base::Duration duration, base::Duration typical_duration) {

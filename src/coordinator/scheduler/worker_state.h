@@ -5,7 +5,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "base/executor.h"
@@ -41,6 +40,8 @@ struct AttemptState {
   bool is_late = false;            // needs_backup was true at the last tick.
   // It is queued behind a long computation, and moves to any worker that is free sooner.
   bool is_reserved = false;
+  // Its worker is late between units. Of its run's attempts, only the first to start is kept.
+  bool is_start_overdue = false;
   pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
   base::TimePoint granted_at;
   base::TimePoint started_at;  // The first report of a phase other than ATTEMPT_QUEUED.
@@ -123,13 +124,11 @@ struct WorkerState {
   rpc::FailureDetector failure_detector{rpc::kWorkerHeartbeatInterval, reported_at};
   // The last time that an attempt started or finished computing, or an idle worker got one.
   base::TimePoint progressed_at;
-  base::Duration recent_gap{0};  // A decaying maximum of the time for which it is_between_units.
-  std::optional<base::TimePoint>
-      gap_started_at;  // Set if the current gap has cost it its attempts.
 
   bool is_draining = false;
   bool is_silent = false;
   bool is_stalled = false;
+  bool has_missed_grant = false;  // See WorkerReport.
   bool has_unresponsive_server = false;
   // Failures and stalls since the last commit.
   uint32_t fault_count = 0;
@@ -166,14 +165,6 @@ struct WorkerState {
     return !has_aborted_attempt && std::ranges::all_of(attempts, [](const AttemptState& attempt) {
       return attempt.phase == pb::ATTEMPT_QUEUED;
     });
-  }
-
-  // Call before an attempt's start updates its phase and progressed_at.
-  void record_gap(base::TimePoint now) {
-    const base::TimePoint start_time =
-        std::exchange(gap_started_at, {}).value_or(is_between_units() ? progressed_at : now);
-    recent_gap =
-        std::max(now - start_time, std::min(recent_gap, rpc::kReassignmentDeadline) * 9 / 10);
   }
 
   bool is_computing() const {

@@ -142,7 +142,6 @@ TEST(FaultyWorkersTest, UnitsOfAWorkerThatStallsBetweenUnitsMoveInTime) {
   }
 }
 
-// An expected failure: journal/bugs/stall-between-units.md.
 TEST(FaultyWorkersTest, UnitMovesInTimeAfterASecondStallBetweenUnits) {
   FleetSimulation fleet({.worker_count = kHealthyWorkerCount,
                          .partition_count = 8,
@@ -169,7 +168,22 @@ TEST(FaultyWorkersTest, UnitMovesInTimeAfterASecondStallBetweenUnits) {
     for (const auto& [unit, seconds] : grant_seconds)
       max_wait_seconds = std::max(max_wait_seconds, fleet.get_elapsed_seconds() - seconds);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_wait_seconds, 10), "");
+  EXPECT_LT(max_wait_seconds, 10);
+}
+
+TEST(FaultyWorkersTest, WorkerThatStallsBetweenUnitsGetsNoFurtherWork) {
+  for (const bool prepares_runs : {false, true}) {
+    SCOPED_TRACE(prepares_runs);
+    FleetOptions options{.worker_count = 4, .partition_count = 4};
+    options.scheduling.set_prepares_runs(prepares_runs);
+    FleetSimulation fleet(options);
+    fleet.run_for(10s);
+    fleet.get_worker(0).starts_attempts = false;
+    fleet.run_for(10s);
+    EXPECT_EQ(fleet.take_measurements().counters.reassignment_count(), 1);
+    fleet.run_for(60s);
+    EXPECT_LT(fleet.take_measurements().counters.max_clock_stall_seconds(), 2);
+  }
 }
 
 TEST(FaultyWorkersTest, BackupThatReachesNoServerPreventsNoPauseForAHungUnit) {
@@ -180,6 +194,24 @@ TEST(FaultyWorkersTest, BackupThatReachesNoServerPreventsNoPauseForAHungUnit) {
   fleet.add_worker().reaches_servers = false;
   fleet.run_for(700s);
   EXPECT_THAT(fleet.get_failure_reason().value_or(""), HasSubstr("hangs"));
+}
+
+TEST(FaultyWorkersTest, CutOffBackupDelaysThePauseOnlyIfNoWorkerReachesTheServers) {
+  for (const bool are_all_cut_off : {false, true}) {
+    SCOPED_TRACE(are_all_cut_off);
+    FleetSimulation fleet(
+        {.worker_count = 3, .partition_count = 4, .reports_unresponsive_servers = true});
+    int start_count = 0;
+    fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+      if (unit != protocol::UnitId{5, 0}) return;
+      if (++start_count <= 2) worker.hung_unit = unit;
+      worker.reaches_servers = start_count <= 2 && !are_all_cut_off;
+      if (start_count == 3) worker.unanswered_since = worker.reported_at;
+    };
+    fleet.run_for(900s);
+    EXPECT_EQ(start_count, 3);
+    EXPECT_EQ(fleet.get_failure_reason().has_value(), !are_all_cut_off);
+  }
 }
 
 TEST(FaultyWorkersTest, ServerOutagePausesNoJobWhoseHungUnitHasAHealthyBackup) {
@@ -226,10 +258,57 @@ TEST(FaultyWorkersTest, UsualGapBetweenUnitsIsNoStall) {
   }
 }
 
-// An expected failure: journal/bugs/gap-between-units-starves-oldest-unit.md.
+// The first gap starts after 8 s. Before that, reads move because a computation has their core.
 TEST(FaultyWorkersTest, FirstGapBetweenUnitsIsNoStall) {
-  const auto measurements = measure_fleet_with_gaps(/*prepares_runs=*/true, /*warmup_time=*/1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(measurements.counters.reassignment_count(), 0), "");
+  const auto measurements = measure_fleet_with_gaps(/*prepares_runs=*/true, /*warmup_time=*/7s);
+  EXPECT_EQ(measurements.counters.reassignment_count(), 0);
+}
+
+TEST(FaultyWorkersTest, GrantedUnitWaitsForAtMostOneGapBetweenUnits) {
+  for (const auto& [unit_time, gap] :
+       {std::pair(1s, 6s), {8s, 6s}, {1s, 20s}, {8s, 12s}, {30s, 20s}}) {
+    for (const bool prepares_runs : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} s units, {} s gaps, prepares_runs {}", unit_time / 1s, gap / 1s,
+                               prepares_runs));
+      FleetOptions options{.worker_count = 1,
+                           .partition_count = 8,
+                           .get_unit_time = [time = unit_time](protocol::UnitId) { return time; },
+                           .uses_cpu = false};
+      options.scheduling.set_prepares_runs(prepares_runs);
+      FleetSimulation fleet(options);
+      std::map<protocol::UnitId, double> grant_seconds;
+      double max_wait_seconds = 0;
+      const base::Duration period = unit_time + gap;
+      fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+        const double now = fleet.get_elapsed_seconds();
+        double& granted_at = grant_seconds.try_emplace(unit, now).first->second;
+        max_wait_seconds = std::max(max_wait_seconds, now - std::exchange(granted_at, INFINITY));
+        worker.starts_attempts = false;
+        fleet.schedule(period, [&] {
+          worker.starts_attempts = true;
+          fleet.start_next_attempt(worker);
+        });
+      };
+      std::vector<Worker*> workers = {&fleet.get_worker(0)};
+      for (const int index : {1, 2})
+        fleet.schedule(index * period / 3, [&] { workers.push_back(&fleet.add_worker()); });
+      for (int step = 0; step < 30 * period / 100ms; ++step) {
+        fleet.run_for(100ms);
+        for (const Worker* worker : workers) {
+          for (const Worker::Attempt& attempt : worker->attempts)
+            grant_seconds.try_emplace(attempt.unit, fleet.get_elapsed_seconds());
+        }
+      }
+      EXPECT_LT(max_wait_seconds, base::to_seconds(gap + 1s));
+      const auto measurements = fleet.take_measurements();
+      EXPECT_GE(measurements.committed_run_count, 85);
+      // Otherwise another worker's gap ends first, and its backup wins.
+      if (gap - 5s < period / 3) {
+        EXPECT_EQ(measurements.counters.reassignment_count(), 0);
+      }
+      EXPECT_LT(measurements.counters.max_clock_stall_seconds(), base::to_seconds(5 * period));
+    }
+  }
 }
 
 FleetOptions make_options_with_pulls(uint32_t staleness_bound, base::Duration unit_time) {

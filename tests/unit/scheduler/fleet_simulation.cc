@@ -250,6 +250,8 @@ void FleetSimulation::send_report(Worker& worker) {
   worker.next_report.set_sequence(report.sequence() + 1);
   if (worker.is_silent || is_message_lost()) return;
   report.set_draining(worker.is_draining);
+  worker.has_missed_grant &= !worker.starts_attempts;
+  report.set_has_missed_grant(worker.has_missed_grant);
   if (worker.reaches_servers) worker.unanswered_since.reset();
   if (options_.reports_unresponsive_servers && worker.unanswered_since &&
       now_ - *worker.unanswered_since >= rpc::kReplyTimeout) {
@@ -314,6 +316,7 @@ void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& upd
       find_attempt(worker, attempt.id)->is_revoked |= is_revoked;
     } else if (is_revoked ||
                (attempt.phase == pb::ATTEMPT_QUEUED && (is_recalled || worker.is_draining))) {
+      worker.has_missed_grant |= is_revoked && attempt.phase == pb::ATTEMPT_QUEUED;
       worker.next_report.add_released_attempt_ids(attempt.id);
       drop_attempt(worker, attempt.id);
       has_changed = true;

@@ -95,6 +95,7 @@ class FleetSimulation {
     };
     WorkerId id = kNoWorker;
     std::vector<Attempt> attempts;
+    bool has_missed_grant = false;
     pb::WorkerReport next_report;
     client::HeldInput input;
     protocol::RangeMap<SimulatedRead> reads;
