@@ -25,7 +25,9 @@ constexpr long kConnectTimeoutSeconds = 5;
 constexpr uint64_t kStallByteCount = 10 << 10;
 constexpr long kLongRunningTimeoutSeconds = 15L * 60;
 constexpr int kPollTimeoutMs = 100;
-constexpr long kRetriedStatusCodes[] = {408, 500, 502, 504};
+constexpr long kRequestTimeoutStatusCode = 408;
+// Not Implemented and HTTP Version Not Supported.
+constexpr long kPermanentServerErrorCodes[] = {501, 505};
 // These come with status 400 or 409. STS also reports InvalidIdentityToken for a valid token, when
 // it cannot fetch the identity provider's keys.
 constexpr const char* kRetriedAwsErrorCodes[] = {"RequestTimeout", "ConditionalRequestConflict",
@@ -257,8 +259,9 @@ bool lacks_result(const HttpRequest& request, const HttpResponse& response) {
 }
 
 bool is_transient_response(const HttpResponse& response) {
-  return response.is_throttled() ||
-         absl::c_linear_search(kRetriedStatusCodes, response.status_code) ||
+  return response.is_throttled() || response.status_code == kRequestTimeoutStatusCode ||
+         (response.status_code >= 500 &&
+          !absl::c_linear_search(kPermanentServerErrorCodes, response.status_code)) ||
          absl::c_any_of(kRetriedAwsErrorCodes,
                         [&](const char* code) { return response.has_aws_error_code(code); });
 }

@@ -196,12 +196,18 @@ Result<bool> probe_condition(const S3Object& object, S3Dialect dialect) {
 
 // Returns the dialect whose condition the store enforces. A store may ignore one without an error.
 Result<S3Dialect> probe_conditional_writes(const S3Object& object) {
+  Status denial;
   for (const S3Dialect dialect : {S3Dialect::kAmazon, S3Dialect::kGoogle}) {
     const Result<bool> is_enforced = probe_condition(object, dialect);
     if (is_enforced.ok() && *is_enforced) return dialect;
     const ErrorCode code = is_enforced.status().code();
     if (code == ErrorCode::kUnavailable || code == ErrorCode::kAborted) return is_enforced.status();
+    // Every store but Google's denies a request that is signed in that dialect.
+    if (code == ErrorCode::kPermissionDenied && dialect == S3Dialect::kAmazon) {
+      denial = is_enforced.status();
+    }
   }
+  RETURN_IF_ERROR(denial);
   // The conditions are the cause only if an unconditional write succeeds.
   RETURN_IF_ERROR(object.send_request({.method = "PUT"}).status());
   return make_error(ErrorCode::kFailedPrecondition,

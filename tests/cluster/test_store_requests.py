@@ -221,6 +221,22 @@ def test_a_store_without_conditional_writes_is_refused_before_training(storage, 
     assert list(storage.objects) == ["/bucket/clicks/part"]
 
 
+def test_a_denied_conditional_write_is_reported_as_denied(storage):
+    faults = iter(["deny"])
+    storage.select_request_fault = lambda request: request.command == "PUT" and next(faults, None)
+    result = run_spotps("train", *SMALL_JOB, "--output", "s3://bucket/out", check=False)
+    assert result.returncode == 1
+    assert "AccessDenied" in result.stderr and "enforces neither" not in result.stderr
+
+
+@pytest.mark.parametrize("status_code", [507, 520, 522, 524, 529])
+def test_nonstandard_server_errors_are_retried(storage, status_code):
+    faults = iter([(status_code, None)])
+    storage.select_fault = lambda: next(faults, None)
+    program = f"import spotps; assert sum(map(len, spotps.read_examples('{INPUT_URL}'))) == 100"
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+
 def test_cloud_storage_keeps_the_model_of_another_job(storage):
     def publish_other_model_first(request):
         if request.command == "PUT" and request.path == MANIFEST_PATH:
