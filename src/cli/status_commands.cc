@@ -113,13 +113,27 @@ Status wait_until_drained(client::OperatorClient& client, const DrainOptions& op
   }
 }
 
+// Repeats the request while the coordinator cannot tell which servers remain.
+Status start_drain(client::OperatorClient& client, const DrainOptions& options) {
+  pb::Message request;
+  request.mutable_drain_server_request()->set_name(options.server_name);
+  for (base::Duration wait_time{};; wait_time += rpc::kPollInterval) {
+    // A timeout has the same error code as that refusal, but ends the command.
+    RETURN_IF_ERROR(client.fetch_status(false, options.get_timeout()).status());
+    Status status =
+        client.call_coordinator(request, pb::Message::kJobReply, options.get_timeout()).status();
+    if (status.code() != ErrorCode::kUnavailable || wait_time >= rpc::kReassignmentDeadline) {
+      return status;
+    }
+    if (wait_time == base::Duration::zero()) spdlog::info("waiting: {}", status.message());
+    RETURN_IF_ERROR(client.sleep_for(rpc::kPollInterval));
+  }
+}
+
 Status drain_server(const DrainOptions& options) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(get_cluster_access(options.connection)));
-  pb::Message request;
-  request.mutable_drain_server_request()->set_name(options.server_name);
-  RETURN_IF_ERROR(
-      client->call_coordinator(request, pb::Message::kJobReply, options.get_timeout()).status());
+  RETURN_IF_ERROR(start_drain(*client, options));
   return options.returns_at_once ? Status() : wait_until_drained(*client, options);
 }
 

@@ -230,7 +230,8 @@ bool ActiveCoordinator::is_isolated() const {
   const size_t worker_count =
       workers_.find_scheduler() != nullptr ? workers_.get_session_count() : SIZE_MAX;
   if (standbys_.get_standby_count() == 0) {
-    return replicas_->are_most_servers_missing() || worker_count == 0;
+    return replicas_->are_most_servers_missing() || !replicas_->list_awaited_servers().empty() ||
+           worker_count == 0;
   }
   return has_lost_workers_to_standby() ||
          standbys_.has_redirected_server(replicas_->list_awaited_servers()) ||

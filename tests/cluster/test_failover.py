@@ -150,6 +150,19 @@ def test_added_server_replaces_a_drained_one(start_job, add_server):
     job.finish()
 
 
+def test_drain_during_a_failover_waits_for_the_servers(start_job, start_spotps):
+    job = start_job(restart_delay_ms=-1)
+    active_index = job.find_active_index()
+    pids = [pid for index in range(3) for pid in job.signal_processes(["server"], index, SIGSTOP)]
+    job.signal_processes(["coordinator"], active_index, SIGKILL)
+    drain = start_spotps("drain-server", "--coordinators", job.train.get_coordinators(),
+                         "--timeout-seconds", 60, "server-0")
+    job.train.wait_until(lambda: not drain.is_running() or "not reported" in drain.read_log())
+    signal_pids(pids, SIGCONT)
+    drain.wait_for_success()
+    job.finish()
+
+
 def test_case_13_server_with_a_hung_fdatasync_is_evicted(start_job, add_server, tmp_path):
     job = start_job()
     add_server(job)

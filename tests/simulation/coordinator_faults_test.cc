@@ -225,6 +225,18 @@ TEST_F(CoordinatorFaultsTest, ALeaderThatReachesOnlyTheStoreResigns) {
   EXPECT_FALSE(leader.coordinator->is_active());
 }
 
+TEST_F(CoordinatorFaultsTest, ALeaderWithoutStandbysResignsIfTheJobWaitsForAServer) {
+  for (const size_t index : {2, 3}) {
+    cluster.crash_host(cluster.servers[index], /*is_power_loss=*/false);
+    measure_recovery();
+  }
+  cut_links(leader, cluster.coordinators);
+  cluster.network.cut_link(leader.name, server.name);
+  cluster.network.cut_link(server.name, leader.name);
+  EXPECT_LT(measure_recovery(), 10s);
+  EXPECT_FALSE(leader.coordinator->is_active());
+}
+
 TEST_F(CoordinatorFaultsTest, CoordinatorsThatCannotReachEachOtherKeepOneLeader) {
   for (const Host& coordinator : cluster.coordinators) cut_links(coordinator, cluster.coordinators);
   simulator.run_for(10s);

@@ -99,6 +99,15 @@ Status ReplicaManager::drain_server(const std::string& name) {
     return make_error(ErrorCode::kNotFound, "the job has no server named \"{}\"", name);
   }
   if (server->draining()) return {};
+  const auto is_undecided = [](const ServerHealth& health) {
+    return health.liveness == Liveness::kUnknown ||
+           (health.liveness == Liveness::kLive && health.report.incarnation() == 0);
+  };
+  if (const auto count = std::ranges::count_if(servers_.get_servers(), is_undecided); count > 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "{} of {} servers have not reported to the active coordinator yet", count,
+                      servers.size());
+  }
   const auto server_id = static_cast<protocol::ServerId>(server - servers.begin());
   const size_t machine_count = count_usable_machines(get_map(), list_liveness(), server_id);
   if (machine_count < protocol::kReplicaCount) {
