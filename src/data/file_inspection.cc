@@ -9,6 +9,7 @@
 #include "data/conversion.h"
 #include "data/features/column_contract.h"
 #include "data/features/column_resolution.h"
+#include "data/features/converted_types.h"
 #include "data/features/format_rules.h"
 #include "data/features/schema_compatibility.h"
 #include "data/file_header.h"
@@ -251,6 +252,8 @@ Status apply_binary_schemas(const std::vector<Candidate>& candidates,
                             const pb::InputSchema& given_schema, InputOptions& options) {
   RETURN_IF_ERROR(check_converted_rate(candidates, options));
   const pb::InputSchema* first_schema = nullptr;
+  TypeMerger merger;
+  if (options.model_schema) RETURN_IF_ERROR(merger.add_schema(*options.model_schema));
   for (const Candidate& candidate : candidates) {
     const pb::InputSchema& schema = candidate.binary_schema;
     if (candidate.result.file.format() != pb::FORMAT_BINARY) continue;
@@ -260,12 +263,18 @@ Status apply_binary_schemas(const std::vector<Candidate>& candidates,
     if (status.ok() && options.uses_field_indexes) {
       status = check_same_field_indexes(options.model_schema.value_or(*first_schema), schema);
     }
+    if (status.ok()) {
+      status = options.is_scoring && options.model_schema
+                   ? check_scored_types(*options.model_schema, schema)
+                   : merger.add_schema(schema);
+    }
     if (status.ok()) continue;
     return make_error(ErrorCode::kInvalidArgument, "{} was converted with other options: {}{}",
                       object_store::redact_location(candidate.result.file.location()),
                       status.message(),
                       options.model_schema ? " (`spotps convert --model` uses a model's)" : "");
   }
+  if (first_schema != nullptr && !options.is_scoring) merger.store_types(options.schema);
   return {};
 }
 

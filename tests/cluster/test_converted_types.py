@@ -1,0 +1,82 @@
+"""Files that were converted separately have the keys of their text, or are refused."""
+
+import pytest
+
+from harness import run_spotps
+from parquet_files import write_parquet_files
+from test_value_keys import predict_file, run_convert, train_model
+
+TIMESTAMPS = ["2024-01-01T10:00:00Z", "2024-01-02T11:00:00Z"]
+NORMAL_TIMESTAMPS = ["2024-01-01 10:00:00", "2024-01-02 11:00:00"]
+
+
+def convert_cells(path, cells, *arguments):
+    """Writes a CSV file whose label depends on the cell, and returns the converted file."""
+    rows = "".join(f"{index % 2},a,{cell}\n" for index, cell in enumerate(cells))
+    path.write_text("label,site,value\n" + rows * 100)
+    run_convert(path, *arguments)
+    return f"{path}.spotps"
+
+
+def convert_days(directory, days, *arguments):
+    return [convert_cells(directory / f"{index}.csv", cells, *arguments)
+            for index, cells in enumerate(days)]
+
+
+def check_text_predictions(model, converted_paths):
+    for path in converted_paths:
+        assert predict_file(model, path.removesuffix(".spotps")) == predict_file(model, path)
+
+
+@pytest.mark.parametrize("days, arguments", [
+    ([["", ""], ["N", "Y"]], []), ([["", ""], TIMESTAMPS], []),
+    ([["", ""], ["7", "8", "NA"]], []), ([["NA", "NA"], ["N", "Y", "NA"]], []),
+    ([["7", "8"], ["1.5", "1.5.2"]], []), ([["False", "True"], ["0", "1", "2"]], []),
+    ([["0", "1"], ["False", "True", "Unknown"]], []),
+    ([NORMAL_TIMESTAMPS, [TIMESTAMPS[0], "day 2"]], []),
+    ([["a", "b"], ["a;c", "b;d"]], ["--list-columns", "value"])])
+def test_model_of_converted_files_has_the_keys_of_their_text(tmp_path, days, arguments):
+    paths = convert_days(tmp_path, days, *arguments)
+    check_text_predictions(train_model(tmp_path / "out", *paths), paths)
+
+
+@pytest.mark.parametrize("cell", ["Y", TIMESTAMPS[0]])
+def test_warm_start_on_a_converted_null_column_keeps_its_type(tmp_path, cell):
+    paths = convert_days(tmp_path, [[""] * 39 + [cell], ["", ""]])
+    model = train_model(tmp_path / "first", paths[0])
+    check_text_predictions(train_model(tmp_path / "second", paths[1], "--init-model", model), paths)
+
+
+@pytest.mark.parametrize("days", [
+    [["", ""], ["N", "Y"], ["f", "t"]], [["", ""], ["N", "Y"], ["N", "Y", "U"]],
+    [TIMESTAMPS, [TIMESTAMPS[0], "day 2"]], [[TIMESTAMPS[0], "day 2"], TIMESTAMPS],
+    [["a", "b", "NA"], ["7", "8", "NA"]]])
+def test_converted_files_with_two_keys_for_one_cell_are_refused(tmp_path, days):
+    paths = convert_days(tmp_path, days)
+    result = run_spotps("convert", "--output", tmp_path / "all", "--data", *paths, check=False)
+    assert f'{paths[-1]} was converted with other options: column "value"' in result.stderr
+
+
+@pytest.mark.parametrize("model_cells, cells, is_refused", [
+    (["False", "True"], ["0", "1", "2"], True), (["a", "NA"], ["7", "8", "NA"], True),
+    (["7", "8", "NA"], ["7", "a-1", "NA"], False)])
+def test_converted_file_is_scored_as_its_text_or_refused(tmp_path, model_cells, cells, is_refused):
+    paths = convert_days(tmp_path, [model_cells, cells])
+    model = train_model(tmp_path / "out", paths[0])
+    if is_refused:
+        result = run_spotps("predict", "--model", model, "--data", paths[1], check=False)
+        assert "spotps convert --model" in result.stderr
+        convert_cells(tmp_path / "1.csv", cells, "--model", model)
+    check_text_predictions(model, paths)
+
+
+def test_converted_partition_keeps_its_keys_beside_a_stored_column(tmp_path):
+    directory = tmp_path / "table"
+    write_parquet_files(*((directory / f"value=0{7 + label}" / "part",
+                           {"label": [label] * 100, "site": ["a"] * 100}, {}) for label in (0, 1)))
+    run_convert(directory)
+    paths = convert_days(tmp_path, [["7", "8"], ["07", "08"]])
+    model = train_model(tmp_path / "out", paths[0], f"{directory}.spotps")
+    check_text_predictions(model, [paths[0], f"{directory}.spotps"])
+    result = run_convert(paths[1], "--data", f"{directory}.spotps", check=False)
+    assert "leading zeros" in result.stderr
