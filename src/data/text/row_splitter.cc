@@ -31,6 +31,19 @@ bool has_literal_quote(std::string_view row, std::span<const std::string_view> c
   });
 }
 
+// Whether cell is a JSON array or object with indentation, whose brackets have lines of their own.
+bool is_indented_json(std::string_view cell) {
+  return is_array_literal(cell) && cell[cell.size() - 2] == '\n' && take_line(cell).size() == 1;
+}
+
+// Whether cells contain newlines, and only within indented JSON.
+bool has_only_json_newlines(std::span<const std::string_view> cells) {
+  return std::ranges::any_of(cells, is_indented_json) &&
+         std::ranges::all_of(cells, [](std::string_view cell) {
+           return cell.find('\n') == kNotFound || is_indented_json(cell);
+         });
+}
+
 }  // namespace
 
 RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout)
@@ -95,6 +108,7 @@ bool RowSplitter::is_complete_row(std::string_view line, std::string_view known_
 
 Status RowSplitter::check_joined_lines(std::string_view row) {
   if (row.find('\n') == kNotFound || !split_row(row).ok()) return {};
+  if (has_only_json_newlines(cells_)) return {};
   const std::string label(get_label_cell().value_or(""));
   const bool has_stray_quotes = has_literal_quote(row, cells_);
   const auto take_complete_row = [&](std::string_view& text) {
