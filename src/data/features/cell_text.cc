@@ -95,7 +95,7 @@ std::string_view trim_whitespace(std::string_view text) {
 }
 
 // Returns the elements of an array as NumPy prints it, such as "[ 7 12]" or "[0.5 1. ]". Returns
-// none unless all are numbers, booleans or the ellipsis of a long array.
+// none unless all are numbers, booleans, None or the ellipsis of a long array. None becomes "".
 std::vector<std::string_view> split_numpy_array(std::string_view cell) {
   constexpr std::string_view kWhitespace = " \r\n";
   if (!cell.starts_with('[') || cell.find_first_of(",\"'") != kNotFound) return {};
@@ -105,13 +105,27 @@ std::vector<std::string_view> split_numpy_array(std::string_view cell) {
        (begin = cell.find_first_not_of(kWhitespace, end)) != kNotFound;) {
     end = std::min(cell.find_first_of(kWhitespace, begin), cell.size());
     std::string_view element = cell.substr(begin, end - begin);
-    if (element != kEllipsis || elements.empty()) {
+    if (element == "None") {
+      element = {};
+    } else if (element != kEllipsis || elements.empty()) {
       if (element.ends_with('.')) element.remove_suffix(1);
       if (!parse_double(element) && element != "True" && element != "False") return {};
     }
     elements.push_back(element);
   }
   return elements;
+}
+
+// Removes the nulls before a quoted element or the end of text, since NumPy prints no commas:
+// [None nan 'a' None None].
+std::string_view remove_leading_nulls(std::string_view text) {
+  std::string_view rest = text;
+  while (true) {
+    const std::string_view word = rest.substr(0, rest.substr(0, 5).find_first_of(" \r\n"));
+    if (word != "None" && word != "nan") break;
+    rest = trim_whitespace(rest.substr(word.size()));
+  }
+  return rest.empty() || rest.starts_with('"') || rest.starts_with('\'') ? rest : text;
 }
 
 // A DECIMAL zero with a scale above 6, as Arrow, Java and Python write it: "0E-9".
@@ -231,6 +245,10 @@ bool is_array_literal(std::string_view cell) {
          (cell.starts_with('{') && cell.ends_with('}'));
 }
 
+bool is_numpy_array(std::string_view cell) {
+  return is_array_literal(cell) && !split_numpy_array(cell).empty();
+}
+
 Status split_list(std::string_view cell, char separator, uint32_t reading_version,
                   absl::FunctionRef<Status(std::string_view)> callback) {
   if (is_array_literal(cell)) {
@@ -253,7 +271,7 @@ Status split_list(std::string_view cell, char separator, uint32_t reading_versio
         RETURN_IF_ERROR(callback(take_array_element(cell, separator)));
         continue;
       }
-      cell = trim_whitespace(cell);
+      cell = remove_leading_nulls(trim_whitespace(cell));
       RETURN_IF_ERROR(cell.starts_with('"') || cell.starts_with('\'')
                           ? callback(take_escaped_element(cell))
                           : callback(take_array_element(cell, separator)));

@@ -100,6 +100,9 @@ std::string_view remove_leading_zeros(std::string_view cell);
 // Whether cell is an array as JSON, Python or PostgreSQL write it: [a, b], ['a', 'b'] or {a,b}.
 bool is_array_literal(std::string_view cell);
 
+// Whether cell is an array of numbers or booleans as NumPy prints it: [1 2].
+bool is_numpy_array(std::string_view cell);
+
 // Passes each element of an array literal or of a NumPy array of numbers, or each part between
 // separators, to callback.
 Status split_list(std::string_view cell, char separator, uint32_t reading_version,

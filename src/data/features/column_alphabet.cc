@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "data/features/cell_text.h"
+#include "data/features/time_text.h"
 
 namespace spotps::data {
 namespace {
@@ -49,14 +50,17 @@ pb::ColumnAlphabet make_alphabet(std::span<const std::string> cells) {
 }
 
 std::optional<std::string> find_respelled_cell(const pb::ColumnAlphabet& alphabet,
-                                               std::span<const std::string> cells) {
+                                               std::span<const std::string> cells,
+                                               bool normalizes_times) {
   const ClassSet unknown_classes = ~get_classes(alphabet.in_any_cell());
   const ClassSet required_classes = get_classes(alphabet.in_every_cell());
   size_t mismatch_count = 0;
+  std::string buffer;
   for (const std::string& cell : cells) {
     const ClassSet classes = get_classes(normalize_category(cell, kReadingVersion));
     if (classes.none() || ((classes & unknown_classes) | (required_classes & ~classes)).none())
       continue;
+    if (normalizes_times && normalize_time(cell, kReadingVersion, buffer)) continue;
     if (10 * ++mismatch_count >= cells.size()) return cell;
   }
   return std::nullopt;

@@ -13,8 +13,10 @@ namespace spotps::data {
 // Returns the alphabet of cells, without its name.
 pb::ColumnAlphabet make_alphabet(std::span<const std::string> cells);
 
-// Returns a cell that does not fit alphabet, if at least a tenth of cells do not.
+// Returns a cell that does not fit alphabet, if at least a tenth of cells do not. With
+// normalizes_times, every ISO 8601 spelling of a time fits.
 std::optional<std::string> find_respelled_cell(const pb::ColumnAlphabet& alphabet,
-                                               std::span<const std::string> cells);
+                                               std::span<const std::string> cells,
+                                               bool normalizes_times);
 
 }  // namespace spotps::data

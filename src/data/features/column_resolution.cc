@@ -374,9 +374,15 @@ class ColumnResolver {
 
   // New categories are legitimate, so this is no error.
   Status report_respelled_columns() {
+    NameSet time_names;
+    for (const pb::InferredColumn& column : schema_.inferred_columns()) {
+      // Earlier versions have separate keys for some spellings.
+      if (column.has_times() && schema_.reading_version() >= 3) time_names.insert(column.name());
+    }
     for (const pb::ColumnAlphabet& alphabet : schema_.alphabets()) {
       ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(alphabet.name()));
-      if (const auto cell = find_respelled_cell(alphabet, sample->cells)) {
+      if (const auto cell =
+              find_respelled_cell(alphabet, sample->cells, time_names.contains(alphabet.name()))) {
         spdlog::warn(
             "{}: column {} has values such as {}, whose form differs from the training input's; "
             "another spelling of a value is another feature",

@@ -115,7 +115,11 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
     column.duration_unit_ns = profile.duration_unit_ns();
     column.unused_separators = profile.unused_separators();
   }
-  for (const std::string& name : schema.list_columns()) table.get_column(name).is_list = true;
+  for (const std::string& name : schema.list_columns()) {
+    Column& column = table.get_column(name);
+    column.is_list = true;
+    column.splits_numpy_arrays = schema.reading_version() >= 3;
+  }
   table.get_column(schema.weight_column()).type = ColumnType::kWeight;
   table.set_types(schema.ignored_columns(), ColumnType::kIgnored);
   table.set_types(schema.unused_columns(), ColumnType::kIgnored);

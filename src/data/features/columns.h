@@ -31,6 +31,7 @@ struct Column {
   std::string name;
   uint32_t field_index = 0;
   bool is_list = false;
+  bool splits_numpy_arrays = false;  // Set with is_list, from reading version 3.
   // kNumeric. In an inferred column, text without digits is a category.
   bool is_inferred = false;
   int bucket_shift = kBucketShift;

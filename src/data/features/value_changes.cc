@@ -47,6 +47,7 @@ Status check_exact_integer(const Column& column, const Cell& cell) {
 bool is_split_list(const Column& column, std::string_view text, char list_separator) {
   return column.is_list &&
          (text.find(list_separator) != std::string_view::npos ||
+          (column.splits_numpy_arrays && is_numpy_array(text)) ||
           (is_array_literal(text) && text.find_first_of(",\"'") != std::string_view::npos));
 }
 
