@@ -247,6 +247,8 @@ def test_workers_wait_until_submit_converts_the_job(extract_job, start_process, 
     worker = start_process(job.get_worker_command(), {"SPOTPS_COORDINATORS": address})
     wait_until(lambda: (status := get_status(address)) and status["worker_count"] == 1
                and "repeat its submit command" in status["wait_reason"], "the worker waits")
+    drain = run_spotps("drain-server", "--coordinators", address, "server-0", check=False)
+    assert drain.returncode == 1 and "repeat its submit command" in drain.stderr
     run_spotps("submit", "--coordinators", address, *job.arguments, "--output", "out")
     worker.wait_for_success()
     job.check_model()

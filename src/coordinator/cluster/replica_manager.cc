@@ -7,6 +7,7 @@
 #include "coordinator/job/job_phase.h"
 #include "net/connection_limits.h"
 #include "protocol/shard_map.h"
+#include "protocol/spec_version.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -97,6 +98,11 @@ Status ReplicaManager::drain_server(const std::string& name) {
   const auto server = std::ranges::find(servers, name, &pb::ShardMap::Server::name);
   if (server == servers.end()) {
     return make_error(ErrorCode::kNotFound, "the job has no server named \"{}\"", name);
+  }
+  if (protocol::needs_conversion(log_.get_pending_state().get_spec())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no replica can move, because an earlier release started the job; repeat its "
+                      "submit command first");
   }
   if (server->draining()) return {};
   const auto is_undecided = [](const ServerHealth& health) {
