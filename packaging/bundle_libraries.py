@@ -7,6 +7,7 @@ The copies get names of their own, so that they never stand in for another packa
 import os
 import re
 import shutil
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -15,6 +16,11 @@ from pathlib import Path
 RUNTIME_PATTERN = re.compile(r"(ld-linux.*|lib(c|m|dl|rt|pthread|resolv|gcc_s|stdc\+\+))\.so")
 # spotps loads it with dlopen, by this name.
 CURL_NAME = "libcurl.so.4"
+# std::condition_variable::wait, whose new version differs only in permitting pthread_cancel.
+WAIT_SYMBOL = "_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE"
+NEW_WAIT_VERSION = "GLIBCXX_3.4.30"
+OLD_WAIT_VERSION = "GLIBCXX_3.4.11"
+OLD_WAIT_VERSION_HASH = 0x0297F861  # Its ELF hash.
 
 
 def read_output(*command: str | Path) -> str:
@@ -44,6 +50,23 @@ def copy_license(library_path: Path, output_directory: Path) -> None:
         shutil.copyfile(source_path, output_directory / package)
 
 
+def bind_old_wait_version(path: Path) -> None:
+    """Makes an ELF file load with the libstdc++ of GCC 11, if only WAIT_SYMBOL needs that of 12."""
+    symbols = read_output("readelf", "--wide", "--dyn-syms", path)
+    if re.findall(rf"(\S+)@{re.escape(NEW_WAIT_VERSION)}", symbols) != [WAIT_SYMBOL]:
+        return
+    offsets = {name: int(offset, 16) for name, offset in re.findall(
+        r"\] (\.\S+) +\S+ +\w+ (\w+)", read_output("readelf", "--wide", "--sections", path))}
+    (entry_offset,) = re.findall(rf"(0x\w+): .* {re.escape(NEW_WAIT_VERSION)} ",
+                                 read_output("readelf", "--version-info", path))
+    with path.open("r+b") as file:
+        file.seek(offsets[".gnu.version_r"] + int(entry_offset, 16))  # Of an Elf64_Vernaux.
+        file.write(struct.pack("=I", OLD_WAIT_VERSION_HASH))
+        (name_offset,) = struct.unpack("=4xI", file.read(8))
+        file.seek(offsets[".dynstr"] + name_offset)
+        file.write(OLD_WAIT_VERSION.encode())
+
+
 def bundle_libraries(package_directory: Path) -> None:
     library_directory = package_directory / "libs"
     shutil.rmtree(library_directory, ignore_errors=True)
@@ -60,6 +83,7 @@ def bundle_libraries(package_directory: Path) -> None:
         read_output("patchelf", "--set-soname", new_names[name], paths[-1])
         copy_license(source_path, library_directory / "licenses")
     for path in paths:
+        bind_old_wait_version(path)
         for name in read_output("patchelf", "--print-needed", path).split():
             if name in new_names and not (path.parent / name).exists():
                 read_output("patchelf", "--replace-needed", name, new_names[name], path)

@@ -38,10 +38,17 @@ add_dependencies(spotps_native spotps_parquet)
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/python/spotps)
 file(CREATE_LINK ../../parquet ${PROJECT_BINARY_DIR}/python/spotps/parquet SYMBOLIC)
 
-install(TARGETS spotps_parquet LIBRARY DESTINATION lib/spotps/parquet COMPONENT parquet)
 if(arrow_prefix)
   add_custom_target(arrow_copies DEPENDS ${arrow_libraries})
   add_dependencies(spotps_parquet arrow_copies)
-  install(DIRECTORY ${PROJECT_BINARY_DIR}/parquet/ DESTINATION lib/spotps/parquet COMPONENT parquet
-          PATTERN libspotps_parquet.so EXCLUDE)
 endif()
+
+function(spotps_install_parquet)
+  install(TARGETS spotps_parquet LIBRARY DESTINATION lib/spotps/parquet ${ARGN})
+  if(arrow_prefix)
+    install(DIRECTORY ${PROJECT_BINARY_DIR}/parquet/ DESTINATION lib/spotps/parquet ${ARGN}
+            PATTERN libspotps_parquet.so EXCLUDE)
+  endif()
+endfunction()
+spotps_install_parquet(COMPONENT parquet)
+spotps_install_parquet(COMPONENT client EXCLUDE_FROM_ALL)
