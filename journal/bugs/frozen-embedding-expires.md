@@ -13,4 +13,4 @@ Two warm starts that trained only the head published 0 of 64 rows, although ever
 admission. An assignment, as `Dense` uses, would admit every key. Beside a trained lookup, one without a gradient still pushes nothing, so
 scoring candidates creates no rows.
 
-**Cost:** a frozen embedding pushes as many bytes as a trained one.
+**Cost:** a frozen embedding pushes [its keys](read-only-lookups-exceed-push-limit.md).

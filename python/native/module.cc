@@ -147,6 +147,7 @@ void bind_unit(py::module_& module) {
       .def("start_pulls", &start_pulls)
       .def("assign", &assign_rows)
       .def("assign_values", &assign_floats<client::EncodedAccess::assign_values>)
+      .def("renew_rows", &assign_floats<client::EncodedAccess::renew_rows>)
       .def("initialize_rows", &assign_floats<client::EncodedAccess::initialize_rows>)
       .def(
           "require_observed_commits",

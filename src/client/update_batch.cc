@@ -22,7 +22,7 @@ constexpr size_t kMinAssignedBytesPerShard = 4096;
 // The order in which a unit's writes take effect.
 constexpr std::array kWriteOrder = {
     protocol::Operation::kAssignIfAbsent, protocol::Operation::kAssign,
-    protocol::Operation::kAssignValues, protocol::Operation::kUpdate};
+    protocol::Operation::kAssignValues, protocol::Operation::kRenew, protocol::Operation::kUpdate};
 
 constexpr int32_t kMaxFloat32Bits = 0x7f7fffff;
 constexpr int32_t kMaxBfloat16Bits = 0x7f7f7fff;  // A larger float32 rounds to infinity.
@@ -146,6 +146,20 @@ Status UpdateBatch::add_value_assignments(TableId table, std::span<const uint64_
   return {};
 }
 
+Status UpdateBatch::add_renewals(TableId table, std::span<const uint64_t> keys,
+                                 std::span<const float> counts) {
+  RETURN_IF_ERROR(layout_->check_table(table));
+  if (counts.size() != keys.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "got {} counts; expected {}", counts.size(),
+                      keys.size());
+  }
+  if (keys.empty()) return {};
+  UnsummedRows<float>& rows = renewed_rows_[table];
+  rows.keys.insert(rows.keys.end(), keys.begin(), keys.end());
+  rows.values.insert(rows.values.end(), counts.begin(), counts.end());
+  return {};
+}
+
 void UpdateBatch::encode_assignments(TableId table, protocol::Operation operation,
                                      std::span<const uint64_t> keys,
                                      std::span<const std::byte> rows) {
@@ -236,6 +250,11 @@ Result<std::vector<base::Buffer>> UpdateBatch::encode_slices() && {
   }
   for (const auto& [target, assigned] : assigned_rows_) {
     encode_assignments(target.first, target.second, assigned.keys, assigned.rows);
+  }
+  for (auto& [table, rows] : renewed_rows_) {
+    sum_duplicate_keys(rows.keys, rows.values, 1);
+    encode_assignments(table, protocol::Operation::kRenew, rows.keys,
+                       std::as_bytes(std::span(rows.values)));
   }
   size_t request_bytes = 0;
   const size_t slice_header_bytes = protocol::compute_slice_size({});

@@ -42,6 +42,9 @@ class UpdateBatch {
   Status add_value_assignments(TableId table, std::span<const uint64_t> keys,
                                std::span<const float> values);
 
+  // See Operation::kRenew. The counts of a repeated key are summed.
+  Status add_renewals(TableId table, std::span<const uint64_t> keys, std::span<const float> counts);
+
   // Returns a checksummed slice for each shard. Assignments precede updates.
   Result<std::vector<base::Buffer>> encode_slices() &&;
 
@@ -84,6 +87,7 @@ class UpdateBatch {
   const JobLayout* layout_;
   std::map<TableId, std::variant<UnsummedRows<float>, UnsummedRows<int64_t>>> unsummed_rows_;
   std::map<std::pair<TableId, protocol::Operation>, AssignedRows> assigned_rows_;
+  std::map<TableId, UnsummedRows<float>> renewed_rows_;
   std::vector<EncodedRows> encoded_rows_;
   std::map<TableId, std::shared_ptr<const PullPlan>> last_pulls_;
 };

@@ -45,6 +45,8 @@ enum class Operation : uint8_t {
   kAssignValues,
   // As kRead, but a row that an exported model would lack reads as zeros.
   kReadExported,
+  // As kUpdate with zeros. Each key has only a float32 occurrence count, for admission.
+  kRenew,
 };
 
 // Of the weights in a compact operation. Other operations have kFloat32, and ignore it.

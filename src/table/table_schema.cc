@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 
 #include "base/vectorize.h"
 #include "protocol/update_rules.h"
@@ -38,6 +39,18 @@ bool has_value(const protocol::Block& block, Predicate predicate) {
     if (predicate(values[index])) return true;
   }
   return false;
+}
+
+// Operation::kRenew.
+Status validate_counts(const protocol::Block& block, const std::string& table_name) {
+  if (block.row_bytes == sizeof(float) &&
+      !has_value(block, [](float count) { return !std::isfinite(count); })) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "a renewal of table {} has row_bytes {}; expected one finite float32 for each key",
+      table_name, block.row_bytes);
 }
 
 // Operation::kAssignValues.
@@ -144,6 +157,21 @@ void TableSchema::apply_updates(const protocol::Block& block, size_t first_index
   if (block.operation == protocol::Operation::kAssignValues) {
     return assign_values(get_kernel(block.table).get_layout(), {updates}, rows);
   }
+  if (block.operation == protocol::Operation::kRenew) {
+    const protocol::RowLayout& layout = get_kernel(block.table).get_layout();
+    // A bfloat16 count is the last two bytes of a float32.
+    const size_t count_bytes =
+        std::min<size_t>(layout.push_bytes - layout.pull_bytes, sizeof(float));
+    std::vector<std::byte> update(layout.push_bytes);
+    const protocol::Block update_block = {
+        {block.table, 1, layout.push_bytes, protocol::Operation::kUpdate}, nullptr, update.data()};
+    for (size_t index = 0; index < rows.size(); ++index) {
+      std::memcpy(update.data() + update.size() - count_bytes,
+                  updates + (index + 1) * sizeof(float) - count_bytes, count_bytes);
+      apply_updates(update_block, 0, rows.subspan(index, 1), staleness_fraction, admission_epoch);
+    }
+    return;
+  }
   const WindowOptimizer* const window_optimizer = find_window_optimizer(block.table);
   if (window_optimizer == nullptr) {
     return get_kernel(block.table)
@@ -178,6 +206,7 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
       protocol::is_compact(block.operation) ? compact_kernels_[block.table].get() : nullptr;
   if (block.key_count == 0 && compact_kernel == nullptr) return {};
   if (block.operation == protocol::Operation::kAssignValues) return validate_assigned_values(block);
+  if (block.operation == protocol::Operation::kRenew) return validate_counts(block, name);
   const bool is_update = !protocol::is_assignment(block.operation);
   const protocol::RowLayout& layout = kernel.get_layout();
   const bool has_prefixes = has_row_prefixes(block, layout);

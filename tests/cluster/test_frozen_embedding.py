@@ -114,7 +114,6 @@ def test_state_loads_into_a_module_without_the_embedding():
     plain_network.load_state_dict(network.state_dict())
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/read-only-lookups-exceed-push-limit.md")
 def test_lookups_without_gradients_may_exceed_the_size_of_a_push(tmp_path):
     embedding = spotps_torch.Embedding("candidates", 1024)
 
@@ -125,3 +124,27 @@ def test_lookups_without_gradients_may_exceed_the_size_of_a_push(tmp_path):
 
     run_custom_job(spotps.Job(spotps_torch.make_tables(embedding), 1, 1), tmp_path / "out",
                    read_rows)
+
+
+@pytest.mark.parametrize("options", [{}, {"wire": "bfloat16"}], ids=["float32", "bfloat16"])
+def test_frozen_lookups_count_each_occurrence_once_for_admission(tmp_path, options):
+    path = tmp_path / "rows.csv"
+    path.write_text("label,site\n" + "1,a\n" * 3 + "0,b\n" * 2)
+    fields = spotps_torch.FieldEmbedding("fields", 4, admission_count=3, **options)
+    frozen, trained = (spotps_torch.Embedding("ids", 4, admission_count=3, **options)
+                       for _ in range(2))
+    network = torch.nn.ModuleList([fields, frozen, trained])
+
+    def read_rows(unit):
+        with spotps_torch.train_unit(network, unit):
+            fields(unit.examples)
+            fields(unit.examples)
+            if unit.partition == unit.clock == 0:
+                trained(torch.tensor([2])).sum().backward()
+                frozen(torch.tensor([1, 1, 2, 3]))
+                frozen(torch.tensor([1, 2, 3]))
+
+    model, _ = run_custom_job(spotps.Job(spotps_torch.make_tables(network), data=path),
+                              tmp_path / "out", read_rows)
+    assert model["ids"].keys.tolist() == [1, 2]
+    assert len(model["fields"]) == 1

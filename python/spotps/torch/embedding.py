@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import functools
 import operator
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -14,7 +15,6 @@ from numpy.typing import NDArray
 from spotps.arrays import convert_keys
 from spotps.cluster import Table
 from spotps.examples import Examples
-from spotps.job_info import TableInfo
 from spotps.torch.row_gradients import PLACEHOLDER_SHAPE, RowGradients
 from spotps.torch.table_module import PLACEHOLDER_NAME, TableModule
 from spotps.unit import Unit
@@ -28,6 +28,12 @@ class Lookup:
     keys: NDArray[Any]  # Distinct.
     map_gradient: GradientMap  # From the gradient of the output to the rows of keys.
     count_occurrences: Callable[[], NDArray[Any]]  # Of each key in the module's input.
+
+
+def renew_rows(unit: Unit, table: str, keys: NDArray[Any], counts: NDArray[Any]) -> None:
+    """As Unit.update with zeros, which stores initial values and defers expiry, but sends none."""
+    unit._native_unit.renew_rows(unit.job.tables[table].index, convert_keys(keys),
+                                 counts.astype(np.float32))
 
 
 class SparseModule(TableModule):
@@ -83,19 +89,6 @@ class SparseModule(TableModule):
         self._dense_parameters = ()
 
     def buffer_updates(self, unit: Unit) -> None:
-        table = unit.job.tables[self.table]
-        for lookup, gradients in self._iterate_gradients(table):
-            keys = lookup.keys
-            if table.update_dimension > table.dimension:
-                # For admission, the unit itself counts the keys of its examples.
-                example_keys = unit.examples.distinct_keys if unit.job.field_count > 0 else keys[:0]
-                is_counted = np.isin(convert_keys(keys), convert_keys(example_keys))
-                rows = np.column_stack([gradients, lookup.count_occurrences()])
-                unit.update(self.table, keys[~is_counted], rows[~is_counted])
-                keys, gradients = keys[is_counted], gradients[is_counted]
-            unit.update(self.table, keys, gradients)
-
-    def _iterate_gradients(self, table: TableInfo) -> Iterator[tuple[Lookup, NDArray[Any]]]:
         if self._gradients is not None and self._gradients.has_assigned_gradient():
             raise ValueError(f"the embedding of table {self.table!r} would stay untrained, because "
                              "torch.autograd.grad() returns no gradient of its rows; call "
@@ -103,10 +96,25 @@ class SparseModule(TableModule):
         sums = {} if self._gradients is None else self._gradients.get_sums()
         for lookup in self._lookups:
             if id(lookup) in sums:
-                yield lookup, lookup.map_gradient(sums[id(lookup)].cpu().numpy())
+                self._buffer_lookup(unit, lookup, unit.update,
+                                    lookup.map_gradient(sums[id(lookup)].cpu().numpy()))
             elif not sums:
-                # The module is frozen. Only an update stores initial values and defers expiry.
-                yield lookup, np.zeros((len(lookup.keys), table.dimension), table.dtype)
+                self._buffer_lookup(unit, lookup, functools.partial(renew_rows, unit),
+                                    np.empty((len(lookup.keys), 0)))
+
+    def _buffer_lookup(self, unit: Unit, lookup: Lookup,
+                       buffer_rows: Callable[[str, NDArray[Any], NDArray[Any]], None],
+                       gradients: NDArray[Any]) -> None:
+        table = unit.job.tables[self.table]
+        keys = lookup.keys
+        if table.update_dimension > table.dimension:
+            # For admission, the unit itself counts the keys of its examples.
+            example_keys = unit.examples.distinct_keys if unit.job.field_count > 0 else keys[:0]
+            is_counted = np.isin(convert_keys(keys), convert_keys(example_keys))
+            rows = np.column_stack([gradients, lookup.count_occurrences()])
+            buffer_rows(self.table, keys[~is_counted], rows[~is_counted])
+            keys, gradients = keys[is_counted], gradients[is_counted]
+        buffer_rows(self.table, keys, gradients)
 
     def _read_rows(self, keys: NDArray[Any]) -> NDArray[Any]:
         source = self._get_source()

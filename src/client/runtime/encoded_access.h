@@ -24,6 +24,10 @@ struct EncodedAccess {
   static Status initialize_rows(Unit& unit, TableId table, std::span<const uint64_t> keys,
                                 std::span<const float> prefixes);
 
+  // See UpdateBatch::add_renewals. If counts is empty, keys are counted as in Unit::update.
+  static Status renew_rows(Unit& unit, TableId table, std::span<const uint64_t> keys,
+                           std::span<const float> counts);
+
   // See WorkerSession::require_observed_commits.
   static void require_observed_commits(const Unit& unit);
 };

@@ -54,7 +54,7 @@ Status append_counts(client::UnitState& state, TableId table, std::span<const ui
                      absl::FunctionRef<Status(std::span<const float>)> add_rows) {
   client::OccurrenceCounter& counter =
       state.occurrence_counters.try_emplace(table, state.examples.get()).first->second;
-  return counter.append_counts(keys, values, state.runtime->get_layout().rows[table].dimension,
+  return counter.append_counts(keys, values, keys.empty() ? 0 : values.size() / keys.size(),
                                add_rows);
 }
 
@@ -85,6 +85,16 @@ Status client::EncodedAccess::initialize_rows(Unit& unit, TableId table,
                                               std::span<const float> prefixes) {
   RETURN_IF_ERROR(check_open(*unit.state_));
   return unit.state_->updates.add_initial_rows(table, keys, prefixes);
+}
+
+Status client::EncodedAccess::renew_rows(Unit& unit, TableId table, std::span<const uint64_t> keys,
+                                         std::span<const float> counts) {
+  RETURN_IF_ERROR(check_open(*unit.state_));
+  const auto add_counts = [&](std::span<const float> key_counts) {
+    return unit.state_->updates.add_renewals(table, keys, key_counts);
+  };
+  return counts.empty() ? append_counts(*unit.state_, table, keys, {}, add_counts)
+                        : add_counts(counts);
 }
 
 void client::EncodedAccess::require_observed_commits(const Unit& unit) {
