@@ -418,12 +418,13 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
   });
 }
 
-NameSet get_inferred_numeric_names(const pb::InputSchema& schema) {
-  NameSet names;
-  for (const pb::InferredColumn& column : schema.inferred_columns()) {
-    if (column.mantissa_bit_count() > 0) names.insert(column.name());
-  }
-  return names;
+bool have_same_inferred_types(const pb::InputSchema& left, const pb::InputSchema& right) {
+  const auto serialize_type = [](pb::InferredColumn column) {
+    column.clear_depends_on_reading_version();  // It changes no key.
+    return column.SerializeAsString();
+  };
+  return std::ranges::equal(left.inferred_columns(), right.inferred_columns(), {}, serialize_type,
+                            serialize_type);
 }
 
 // Only conversion sees beyond the start of a compressed file. If what it finds changes a column's
@@ -441,10 +442,7 @@ Status resolve_and_convert(std::vector<Candidate>& candidates, InputOptions& opt
   }
   if (!has_new_samples || options.is_scoring) return {};
   RETURN_IF_ERROR(resolve_schema(text_candidates, revised_options));
-  if (get_inferred_numeric_names(revised_options.schema) ==
-      get_inferred_numeric_names(options.schema)) {
-    return {};
-  }
+  if (have_same_inferred_types(revised_options.schema, options.schema)) return {};
   for (const Candidate& candidate : candidates) {
     if (!candidate.result.file.is_converted()) continue;
     RETURN_IF_ERROR(base::get_posix_file_system().remove_path(candidate.result.file.location()));

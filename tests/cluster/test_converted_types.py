@@ -1,10 +1,12 @@
 """Files that were converted separately have the keys of their text, or are refused."""
 
+import gzip
+
 import pytest
 
 from harness import run_spotps
 from parquet_files import write_parquet_files
-from test_value_keys import predict_file, run_convert, train_model
+from test_value_keys import predict_file, read_keys, run_convert, train_model
 
 TIMESTAMPS = ["2024-01-01T10:00:00Z", "2024-01-02T11:00:00Z"]
 NORMAL_TIMESTAMPS = ["2024-01-01 10:00:00", "2024-01-02 11:00:00"]
@@ -80,3 +82,15 @@ def test_converted_partition_keeps_its_keys_beside_a_stored_column(tmp_path):
     check_text_predictions(model, [paths[0], f"{directory}.spotps"])
     result = run_convert(paths[1], "--data", f"{directory}.spotps", check=False)
     assert "leading zeros" in result.stderr
+
+
+@pytest.mark.parametrize("first_cells, later_cells", [
+    (["0.5", "0.75"], [index / 100 for index in range(100, 2100)]), ([""], ["Y", "yes", "Y", "N"])],
+    ids=["numbers", "booleans"])
+def test_compressed_file_is_not_typed_from_its_start(tmp_path, first_cells, later_cells):
+    text = "label,padding,value\n" + "".join(
+        f"1,{'x' * 50},{cells[index % len(cells)]}\n"
+        for cells in (first_cells, later_cells) for index in range(60_000))
+    (tmp_path / "rows.csv").write_text(text)
+    (tmp_path / "rows.csv.gz").write_bytes(gzip.compress(text.encode()))
+    assert set(read_keys(tmp_path / "rows.csv.gz")) == set(read_keys(tmp_path / "rows.csv"))
