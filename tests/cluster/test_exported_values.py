@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 
+import spotps
 from harness import run_spotps
 from parquet_files import write_parquet_files
 from test_value_keys import predict_file, read_keys, train_model
@@ -47,3 +48,46 @@ def test_only_timestamps_with_other_keys_are_reported(tmp_path):
     for text, is_reported in [("2024-01-31T23:00:00.000Z", False), ("01/31/2024 23:00", True)]:
         result = run_spotps("predict", "--model", model, "--data", write_values(path, [text]))
         assert ("form differs" in result.stderr) == is_reported
+
+
+LARGE_FLOATS = [2**30, -2**32] * 100
+ARROW_TEXTS = ["1073741800", "-4294967300"] * 100
+PANDAS_TEXTS = ["1.0737418e+09", "-4.2949673e+09"] * 100
+
+
+def write_large_floats(directory):
+    path = directory / "rows.parquet"
+    write_parquet_files((path, {"label": [0, 1] * 100, "value": list(map(float, LARGE_FLOATS))},
+                         {"types": {"value": "float32"}}))
+    return path
+
+
+@pytest.mark.parametrize("arguments", [[], ["--categorical-columns", "value"]])
+def test_model_of_large_floats_reads_their_shortest_text(tmp_path, arguments):
+    path, text_path = write_large_floats(tmp_path), tmp_path / "rows.csv"
+    first_model = train_model(tmp_path / "first", path, *arguments)
+    text_path.write_text("label,value\n" + f"0,{ARROW_TEXTS[0]}\n1,{ARROW_TEXTS[1]}\n" * 100)
+    second_model = train_model(tmp_path / "second", text_path, "--init-model", first_model)
+    for model in (first_model, second_model):
+        expected = predict_file(model, path)
+        for values in (LARGE_FLOATS, ARROW_TEXTS, PANDAS_TEXTS,
+                       [f"{text}.0" for text in ARROW_TEXTS]):
+            assert predict_file(model, write_values(text_path, values)) == expected
+            assert spotps.Predictor(model).predict(
+                {"value": value} for value in values).tolist() == expected
+
+
+def test_large_floats_merge_no_identifiers_or_released_keys(tmp_path):
+    path = write_large_floats(tmp_path)
+    text_path = write_values(tmp_path / "rows.csv", range(2**30 - 50, 2**30 + 50))
+    assert len(set(read_keys(text_path, "--model", train_model(tmp_path / "new", path)))) == 100
+    model = train_model(tmp_path / "released", path, "--init-model", copy_released_model(tmp_path))
+    assert len(set(read_keys(write_values(text_path, [2**30, 1073741800]), "--model", model))) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/float32-whole-numbers-have-two-keys.md")
+def test_model_of_the_shortest_text_reads_large_floats(tmp_path):
+    text_path = write_values(tmp_path / "rows.csv", PANDAS_TEXTS)
+    model = train_model(tmp_path / "out", text_path)
+    assert predict_file(model, write_large_floats(tmp_path)) == predict_file(model, text_path)

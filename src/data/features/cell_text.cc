@@ -235,6 +235,15 @@ std::optional<int64_t> parse_exponent_integer(std::string_view cell) {
   return absl::SimpleAtoi(text, &number) ? std::optional(number) : std::nullopt;
 }
 
+std::optional<float> restore_float(double number) {
+  const auto nearest = static_cast<float>(number);
+  if (nearest == number) return nearest;
+  std::array<char, 32> buffer;
+  char* const end =
+      std::to_chars(buffer.begin(), buffer.end(), nearest, std::chars_format::scientific).ptr;
+  return parse_double({buffer.data(), end}) == number ? std::optional(nearest) : std::nullopt;
+}
+
 std::string_view remove_leading_zeros(std::string_view cell) {
   if (!cell.starts_with('0') || !absl::c_all_of(cell, absl::ascii_isdigit)) return cell;
   return cell.substr(std::min(cell.find_first_not_of('0'), cell.size() - 1));

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <cstring>
 #include <optional>
@@ -93,6 +94,15 @@ std::optional<double> parse_scientific_number(std::string_view cell);
 // Returns nullopt unless cell is a 64-bit integer with an exponent and without a point, in its
 // shortest form, such as "1e+05" or "15e3". Hexadecimal identifiers therefore stay distinct.
 std::optional<int64_t> parse_exponent_integer(std::string_view cell);
+
+// Whether a whole number of this magnitude fits 64 bits, and may be rounded in a float.
+inline bool exceeds_float_precision(double number) {
+  return std::abs(number) > 0x1p24 && std::abs(number) < 0x1p63;
+}
+
+// Returns the float whose exact or shortest decimal value is number, or nullopt.
+// Requires exceeds_float_precision(number).
+std::optional<float> restore_float(double number);
 
 // Returns cell unless it consists of digits.
 std::string_view remove_leading_zeros(std::string_view cell);

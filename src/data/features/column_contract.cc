@@ -37,6 +37,21 @@ uint32_t count_significant_bits(std::span<const std::string> cells) {
   return bit_count;
 }
 
+// Whether a file or an earlier input has stored large numbers as floats, and every large number of
+// sample may be a float's text.
+bool has_large_floats(const ColumnSample& sample, bool had_large_floats) {
+  bool has_floats = had_large_floats;
+  sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
+    has_floats |= file.kind == StoredKind::kFloat && absl::c_any_of(cells, [](const auto& cell) {
+                    return exceeds_float_precision(parse_double(cell).value_or(0));
+                  });
+  });
+  return has_floats && absl::c_all_of(sample.cells, [](const std::string& cell) {
+           const double number = parse_double(cell).value_or(0);
+           return !exceeds_float_precision(number) || restore_float(number);
+         });
+}
+
 // Returns "" if no file stores the column as a list.
 std::string find_unused_separators(const ColumnSample& sample) {
   if (!sample.is_list()) return "";
@@ -204,6 +219,7 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
   const size_t max_hash_count =
       std::min(kMaxElementHashCount, kMaxTotalElementHashCount / (list_count + 1));
   const NameSet changed_names(schema.changed_columns());
+  const std::vector<Column> previous_columns = make_feature_columns(previous_schema);
   for (size_t index = 0; index < encoder.get_columns().size(); ++index) {
     const Column& column = encoder.get_columns()[index];
     auto entry = sample.find(convert_to_lowercase(column.name));
@@ -217,8 +233,11 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
     profile.set_duration_unit_ns(entry->second.duration_unit_ns);
     profile.set_has_version_2_keys(have_other_keys(encoder, version_1_encoder, index, cells));
     profile.set_has_version_3_keys(have_other_keys(encoder, version_2_encoder, index, cells));
+    profile.set_has_large_floats(
+        column.type == ColumnType::kCategorical && schema.reading_version() >= 3 &&
+        has_large_floats(entry->second, previous_columns[index].has_large_floats));
     if (column.type == ColumnType::kCategorical && !changed_names.contains(column.name)) {
-      const uint32_t bit_count = count_significant_bits(cells);
+      const uint32_t bit_count = profile.has_large_floats() ? 0 : count_significant_bits(cells);
       if (bit_count > std::numeric_limits<float>::digits) profile.set_integer_bit_count(bit_count);
       profile.set_unused_separators(find_unused_separators(entry->second));
       add_contained_separators(entry->second, max_hash_count, profile);

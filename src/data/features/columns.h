@@ -44,6 +44,7 @@ struct Column {
   bool ignores_leading_zeros = false;
   bool has_numbers = false;
   bool ignores_partition_zeros = false;
+  bool has_large_floats = false;
   uint32_t integer_bit_count = 0;
   uint32_t duration_unit_ns = 0;
   std::string unused_separators = {};

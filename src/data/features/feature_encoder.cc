@@ -185,7 +185,8 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
     const Column& column = columns_[index];
     const bool is_plain = has_single_keys(index) && column.type == ColumnType::kCategorical &&
                           column.boolean_spelling == nullptr && !column.has_times &&
-                          !column.ignores_leading_zeros && column.unused_separators.empty();
+                          !column.ignores_leading_zeros && !column.has_large_floats &&
+                          column.unused_separators.empty();
     const bool has_integers = column.buckets_fractions || column.integer_bit_count > 0;
     plain_seeds_.push_back(is_plain && !has_integers ? column.seed : 0);
     integer_seeds_.push_back(is_plain && has_integers ? column.seed : 0);
@@ -404,6 +405,11 @@ uint64_t FeatureEncoder::make_category_key(const Column& column, std::string_vie
   }
   if (column.ignores_leading_zeros) text = remove_leading_zeros(text);
   NumberBuffer buffer;
+  if (column.has_large_floats) {
+    const double number = parse_double(text).value_or(0);
+    const auto value = exceeds_float_precision(number) ? restore_float(number) : std::nullopt;
+    if (value) return make_text_key(column.seed, format_value(*value, buffer));
+  }
   if (column.buckets_fractions && !lacks_fraction_characters(text)) {
     const std::optional<float> fraction = parse_fractional_number(text, has_decimal_comma_);
     if (fraction) return make_bucket_key(column.seed, *fraction);
