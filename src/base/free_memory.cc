@@ -61,4 +61,12 @@ uint64_t measure_free_memory(const std::string& root_directory) {
                    measure_rlimit(root_directory, RLIMIT_DATA, "VmData:")});
 }
 
+bool has_address_space_limit() {
+  for (const int resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    rlimit limit{};
+    if (getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY) return true;
+  }
+  return false;
+}
+
 }  // namespace spotps::base

@@ -13,4 +13,7 @@ uint64_t measure_free_memory(const std::string& root_directory = "");
 // As measure_free_memory, without the two limits that each process has for itself.
 uint64_t measure_shared_free_memory(const std::string& root_directory = "");
 
+// Returns whether RLIMIT_AS or RLIMIT_DATA is set. Both count the heap's free blocks too.
+bool has_address_space_limit();
+
 }  // namespace spotps::base

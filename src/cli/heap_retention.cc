@@ -1,7 +1,6 @@
 #include "cli/heap_retention.h"
 
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstdint>
@@ -16,10 +15,7 @@ namespace {
 
 // Whether untouched address space counts against no limit.
 bool is_address_space_free() {
-  for (const int resource : {RLIMIT_AS, RLIMIT_DATA}) {
-    rlimit limit{};
-    if (getrlimit(resource, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY) return false;
-  }
+  if (base::has_address_space_limit()) return false;
   constexpr int kStrictOvercommitMode = 2;
   int mode = kStrictOvercommitMode;
   return std::ifstream("/proc/sys/vm/overcommit_memory") >> mode && mode != kStrictOvercommitMode;

@@ -1,10 +1,19 @@
 #include "client/heap_thresholds.h"
 
+#include <malloc.h>
+
 #include <cstdlib>
+
+#include "base/free_memory.h"
 
 namespace spotps::client {
 
 void raise_heap_thresholds() {
+  if (base::has_address_space_limit()) {
+    // Setting glibc's initial threshold disables its adjustment.
+    mallopt(M_MMAP_THRESHOLD, 128 << 10);
+    return;
+  }
   // When glibc frees a mapped block of up to 32 MiB, it raises M_MMAP_THRESHOLD to that size and
   // M_TRIM_THRESHOLD to twice that size; see mallopt(3). The block is never touched.
   void* volatile block = std::malloc(size_t{31} << 20);

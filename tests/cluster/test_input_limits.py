@@ -187,8 +187,6 @@ def test_custom_worker_on_shuffled_parquet_stays_near_the_input_memory(tmp_path)
     assert int((tmp_path / "growth").read_text()) < 280 * MIB
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/custom-shuffled-parquet-exceeds-input-memory.md")
 def test_custom_worker_on_shuffled_parquet_survives_a_data_limit(tmp_path):
     result = train_measuring_worker(
         tmp_path, input_memory_mib=0,
