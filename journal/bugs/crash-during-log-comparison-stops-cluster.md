@@ -1,24 +1,24 @@
 # A coordinator that dies during the comparison of logs stops the two healthy ones
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_two_coordinators_continue_if_the_third_dies_during_log_comparison`
-- **Known issue:** After two coordinators have started on empty directories, one that returns with its earlier disk stops the other two to compare logs. If it dies then, they wait for it or for `spotps recover`. Release 0.3.0 continues.
+- **Test:** `tests/cluster/test_unmounted_disks.py::test_returning_log_that_is_not_longer_stops_no_member`, `tests/cluster/test_unmounted_disks.py::test_coordinator_with_more_commits_may_die_during_log_comparison`
 
 Coordinator 0 returned with its earlier disk to a provisional branch without new work, and was killed after its peers logged
 "stopping this member". No coordinator was active after 65 s: "all coordinators are required". It showed in 2 of 2 runs.
 The cluster continues if the coordinator is killed after the comparison.
 
-A log can be inspected only while all members are stopped, so `compare_before_joining` stops a healthy quorum. Its restart is an
-ordinary seed selection, which needs the reports of all three coordinators.
+`compare_before_joining` stopped a healthy quorum before it had read its own log, and a restart of etcd needs all three
+coordinators. This was a regression of 7197d4b5, [the fix for returning disks](two-emptied-disks-discard-commits.md).
 
-This is a regression of 7197d4b5, [the fix for returning disks](two-emptied-disks-discard-commits.md). That commit stays, because the
-earlier bug deleted acknowledged commits, and this one costs availability.
+The returning coordinator now inspects its log first, and joins without stopping a member unless that log outranks the branch.
 
-No fix was attempted, because it was found too late to test a change to recovery. Left to try: members that stopped only for a
-comparison, and have neither withdrawn their logs nor accepted a seed, select a seed between themselves after a timeout. That must
-exclude a concurrent seed of the third coordinator, which may only be partitioned.
+If it does, the other two are known to lack acknowledged batches, and the recovery from the lost quorum is repeated. As in any such
+recovery, they wait for a coordinator that dies in it. A timeout was rejected: their next commit would discard those batches.
 
-**Cost:** none.
+The earlier expected failure waited for a member to stop, which no longer happens with equal logs, and with a longer log it required
+that loss. One test for each case replaces it.
+
+**Cost:** one inspection of the log before such a coordinator joins.

@@ -173,7 +173,11 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(etcd::EtcdStoreOptions store_options,
                      arguments_.etcd_endpoints.empty() ? start_member(options)
                                                        : make_existing_store_options(arguments_));
-    if (supervisor_) options.is_member_voting = [this] { return supervisor_->is_member_voting(); };
+    if (supervisor_) {
+      options.is_member_voting = [this] { return supervisor_->is_member_voting(); };
+      options.is_branch_origin =
+          std::bind_front(&etcd::MemberSupervisor::is_branch_origin, supervisor_.get());
+    }
     store_options.stop_token = store_stop_source_.get_token();
     store_ = etcd::make_etcd_store(std::move(store_options), loop_);
     node_ = std::make_unique<coordinator::CoordinatorNode>(

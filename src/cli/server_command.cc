@@ -97,7 +97,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
                                   options.name, options.address));
   ASSIGN_OR_RETURN(options.file_system_id, read_file_system_id(options.data_directory));
   options.has_default_name = options.name.empty();
-  options.has_job_files = name.has_job_files;
+  options.stored_job_ids = name.stored_job_ids;
   options.name = name.name;
   options.must_record_name = !name.is_recorded;
   if (options.machine.empty()) options.machine = asio::ip::host_name();

@@ -32,6 +32,9 @@ const pb::HistoryBranch* find_provisional_branch(const pb::MembershipRecords& la
 
 bool can_withdraw_branch(const pb::HistoryBranch& branch, const pb::WorkSummary& work) {
   const pb::WorkSummary& origin = branch.origin().work();
+  if (work.first_provisional_index() != 0) {
+    return work.first_provisional_index() <= origin.log_index() + 1;
+  }
   return work.work_hash() == origin.work_hash() && work.checkpoint_index() <= origin.log_index();
 }
 

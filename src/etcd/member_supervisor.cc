@@ -119,10 +119,21 @@ MemberSupervisor::MemberSupervisor(MemberOptions options, std::string credential
 Status MemberSupervisor::check_identity(const std::string& endpoint,
                                         const pb::MembershipRecords& records) const {
   RETURN_IF_ERROR(check_history(endpoint, records));
-  if (find_unjoined_branch(records) == nullptr) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "the etcd of {} is {}, and may lack commits of the log in {}", endpoint,
-                    describe_history(records), options_.data_directory);
+  if (find_unjoined_branch(records) != nullptr) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the etcd of {} is {}, and may lack commits of the log in {}", endpoint,
+                      describe_history(records), options_.data_directory);
+  }
+  const std::lock_guard lock(identity_mutex_);
+  store_identity_ = records;
+  return {};
+}
+
+bool MemberSupervisor::is_branch_origin(uint64_t log_hash) const {
+  const std::lock_guard lock(identity_mutex_);
+  const auto& branches = store_identity_.branches();
+  return !branches.empty() && branches.rbegin()->origin().has_work() &&
+         branches.rbegin()->origin().work().log_hash() == log_hash;
 }
 
 // Returns the provisional branch that separates records from this coordinator's log, or null.
@@ -277,7 +288,7 @@ void MemberSupervisor::monitor_member() {
       }
       if (records.ok() && records->has_joining_member() && does_peer_need_new_cluster()) {
         spdlog::warn(
-            "a peer's etcd is too old to join, or its log may be longer: stopping this member, to "
+            "a peer's etcd is too old to join, or its log is longer: stopping this member, to "
             "restart etcd");
         return;
       }
@@ -319,22 +330,25 @@ Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) c
   return error;
 }
 
-// Fails, and requests a seed selection, if this coordinator's log may outrank that of quorum. A log
-// can be inspected only while all members are stopped.
+// Fails, and requests a seed selection, if this coordinator's log outranks that of quorum.
 Status MemberSupervisor::compare_before_joining(EtcdClient& quorum, pb::MemberReport& own_report) {
-  if (is_log_compared_) return {};
+  if (has_requested_comparison_) return {};
   ASSIGN_OR_RETURN(const auto records, read_local_records(quorum));
   const pb::HistoryBranch* branch = find_unjoined_branch(records);
   if (branch == nullptr) return {};
   ASSIGN_OR_RETURN(const auto entries, export_entries(quorum));
   RETURN_IF_ERROR(options_.verify_log(entries).status());
-  ASSIGN_OR_RETURN(const pb::WorkSummary work, options_.summarize_work(entries));
-  if (!can_withdraw_branch(*branch, work)) return {};
+  pb::LogSummary quorum_log;
+  *quorum_log.mutable_records() = records;
+  ASSIGN_OR_RETURN(*quorum_log.mutable_work(), options_.summarize_work(entries));
+  if (!can_withdraw_branch(*branch, quorum_log.work())) return {};
+  RETURN_IF_ERROR(inspect_own_log(own_report));
+  if (!outranks_branch(own_report.log(), quorum_log)) return {};
   // The peers read this coordinator's report only while a member is joining.
   RETURN_IF_ERROR(check_own_address(own_report.stop_nonce()));
   RETURN_IF_ERROR(
       register_learner(quorum, make_peer_url(options_, options_.address), /*member_id=*/0));
-  is_log_compared_ = true;
+  has_requested_comparison_ = true;
   own_report.set_needs_new_cluster(true);
   service_->publish_report(own_report, log_entries_);
   return {ErrorCode::kUnavailable, "the other members must stop, so that the logs can be compared"};
@@ -514,6 +528,21 @@ Status MemberSupervisor::promote_learner(EtcdClient& quorum, uint64_t member_id)
   }
 }
 
+Status MemberSupervisor::inspect_own_log(pb::MemberReport& own_report) {
+  if (own_report.is_inspected()) return {};
+  ASSIGN_OR_RETURN(StoredLog log, inspect_stored_logs(options_, stop_token_));
+  own_report.set_is_inspected(true);
+  own_report.set_has_corrupt_log(log.is_corrupt);
+  own_report.set_needs_later_etcd(log.needs_later_etcd);
+  if (!log.directory.empty()) {
+    *own_report.mutable_log() = log.summary;
+    log_entries_ = std::make_shared<std::vector<KeyValue>>(std::move(log.entries));
+    set_identity(log.summary.records());
+  }
+  service_->publish_report(own_report, log_entries_);
+  return {};
+}
+
 // Inspects this coordinator's log once all members are stopped. The result includes own_report.
 Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberReport& own_report) {
   ASSIGN_OR_RETURN(MemberReports reports, collect_peer_reports());
@@ -521,19 +550,7 @@ Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberRepo
     if (report.is_stopped()) continue;
     return make_error(ErrorCode::kUnavailable, "the etcd member of {} is running", address);
   }
-  if (!own_report.is_inspected()) {
-    ASSIGN_OR_RETURN(StoredLog log, inspect_stored_logs(options_, stop_token_));
-    is_log_compared_ = true;
-    own_report.set_is_inspected(true);
-    own_report.set_has_corrupt_log(log.is_corrupt);
-    own_report.set_needs_later_etcd(log.needs_later_etcd);
-    if (!log.directory.empty()) {
-      *own_report.mutable_log() = log.summary;
-      log_entries_ = std::make_shared<std::vector<KeyValue>>(std::move(log.entries));
-      set_identity(log.summary.records());
-    }
-    service_->publish_report(own_report, log_entries_);
-  }
+  RETURN_IF_ERROR(inspect_own_log(own_report));
   reports[options_.address] = own_report;
   reports[options_.address].set_seed_term(service_->get_seed_term());
   return reports;

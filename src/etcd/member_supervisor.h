@@ -30,8 +30,8 @@ namespace spotps::etcd {
 //   abandoned seed never outranks later writes, and no member joins a seed that is superseded.
 // - A log is verified before it is offered to a seed, and before its member is promoted. A member
 //   joins only its own cluster (see cluster_identity.h), unless both peers serve another.
-// - A seed from one log beside empty disks starts a provisional branch. If a disk returns with more
-//   work before anything depends on the branch, the branch's members withdraw their logs.
+// - A seed from one log beside empty disks starts a provisional branch. If a disk returns with a
+//   longer log before anything depends on the branch, the branch's members withdraw their logs.
 class MemberSupervisor {
  public:
   // on_failure is called on the supervisor's thread if etcd cannot be started. Stop loop before
@@ -44,6 +44,10 @@ class MemberSupervisor {
   // Thread-safe. Returns kFailedPrecondition unless the records, which endpoint has served, are of
   // the cluster of this coordinator's log. Without a log, only the addresses are compared.
   Status check_identity(const std::string& endpoint, const pb::MembershipRecords& records) const;
+
+  // Thread-safe. Returns whether the records that check_identity has last accepted end in a
+  // provisional branch that starts after the batch with log_hash.
+  bool is_branch_origin(uint64_t log_hash) const;
 
   // Thread-safe. Returns whether the member has just served a linearizable read.
   bool is_member_voting() const;
@@ -75,6 +79,7 @@ class MemberSupervisor {
   Result<bool> verify_learner(EtcdClient& quorum, uint64_t member_id);
   Status promote_learner(EtcdClient& quorum, uint64_t member_id);
 
+  Status inspect_own_log(pb::MemberReport& own_report);
   Result<MemberReports> collect_inspected_reports(pb::MemberReport& own_report);
   Result<SeedContents> prepare_seed(pb::MemberReport& own_report);
   Status propose_as_seed(const MemberReports& reports, uint64_t term) const;
@@ -100,13 +105,14 @@ class MemberSupervisor {
   std::vector<std::string> peer_addresses_;
   std::unique_ptr<MembershipService> service_;
   std::unique_ptr<MemberProcess> process_;
-  uint32_t etcd_series_ = 0;      // At the last start_member.
-  bool is_log_compared_ = false;  // In a seed selection, or one was requested for it.
+  uint32_t etcd_series_ = 0;  // At the last start_member.
+  bool has_requested_comparison_ = false;
   bool has_withdrawn_log_ = options_.has_withdrawn_log;  // Until the member has a log again.
   std::optional<base::TimePoint> yield_deadline_;
   SharedEntries log_entries_;  // Of the published report's log.
   mutable std::mutex identity_mutex_;
   std::optional<pb::MembershipRecords> identity_;  // Of this coordinator's newest log.
+  mutable pb::MembershipRecords store_identity_;   // Last accepted by check_identity.
   std::atomic<base::TimePoint> last_read_time_ = base::TimePoint::min();
   std::stop_token stop_token_;
   std::jthread thread_;

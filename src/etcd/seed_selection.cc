@@ -53,15 +53,24 @@ std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::Lo
   return {seed_term, log.legacy_log_end().term(), log.legacy_log_end().index(), 0};
 }
 
+bool outranks_branch(const pb::LogSummary& returning, const pb::LogSummary& log) {
+  const pb::HistoryBranch* branch = find_provisional_branch(log.records(), returning.records());
+  if (branch == nullptr || !can_withdraw_branch(*branch, log.work()) ||
+      get_log_position(returning) <= get_log_position(branch->origin())) {
+    return false;
+  }
+  const pb::WorkSummary& origin = branch->origin().work();
+  // The servers' files of an unfinished job can depend on any batch, also on one without commits.
+  if (returning.work().has_unfinished_job()) {
+    return returning.work().log_index() > origin.log_index();
+  }
+  return returning.work().work_hash() != origin.work_hash() &&
+         log.work().work_hash() == origin.work_hash();
+}
+
 std::string find_outranking_log(const MemberReports& reports, const pb::LogSummary& log) {
   for (const auto& [address, report] : reports) {
-    const pb::LogSummary& other = report.log();
-    const pb::HistoryBranch* branch = find_provisional_branch(log.records(), other.records());
-    if (branch != nullptr && can_withdraw_branch(*branch, log.work()) &&
-        get_log_position(other) > get_log_position(branch->origin()) &&
-        other.work().work_hash() != log.work().work_hash()) {
-      return address;
-    }
+    if (outranks_branch(report.log(), log)) return address;
   }
   return {};
 }

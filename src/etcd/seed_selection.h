@@ -15,8 +15,11 @@ using MemberReports = std::map<std::string, pb::MemberReport>;
 // Orders the logs of one history: each includes the acknowledged writes of those below it.
 std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::LogSummary& log);
 
-// Returns a coordinator whose log has work that the provisional branch of `log` lacks, if that
-// branch can still be withdrawn; otherwise "".
+// Returns whether the provisional branch of `log` lacks batches of a job that `returning` has, and
+// can still be withdrawn.
+bool outranks_branch(const pb::LogSummary& returning, const pb::LogSummary& log);
+
+// Returns a coordinator whose log outranks the provisional branch of `log`, or "".
 std::string find_outranking_log(const MemberReports& reports, const pb::LogSummary& log);
 
 // Returns the coordinator that recovers a cluster that has no quorum: the one with the highest log

@@ -18,22 +18,24 @@ Result<ServerName> resolve_server_name(base::FileSystem& file_system,
                                        const std::string& requested_name,
                                        const std::string& default_name) {
   ASSIGN_OR_RETURN(const auto entries, file_system.list_directory(data_directory));
-  const bool has_job_files = std::ranges::any_of(
-      entries, [](const std::string& entry) { return parse_job_id(entry).has_value(); });
+  std::vector<uint64_t> job_ids;
+  for (const std::string& entry : entries) {
+    if (const std::optional<uint64_t> job_id = parse_job_id(entry)) job_ids.push_back(*job_id);
+  }
+  const bool has_job_files = !job_ids.empty();
   const std::string path = get_name_path(data_directory);
   Result<std::string> recorded_name = file_system.read_file(path);
   if (recorded_name.status().code() == ErrorCode::kNotFound) {
     const std::string& name = requested_name.empty() ? default_name : requested_name;
     if (!has_job_files) RETURN_IF_ERROR(record_server_name(file_system, data_directory, name));
-    return ServerName{name, !has_job_files, has_job_files};
+    return ServerName{name, !has_job_files, job_ids};
   }
   ASSIGN_OR_RETURN(std::string name, std::move(recorded_name));
   if (name.ends_with('\n')) name.pop_back();
   if (name.empty()) {
     return make_error(ErrorCode::kDataLoss, "{} is empty; expected the server's name", path);
   }
-  if (requested_name.empty() || requested_name == name)
-    return ServerName{name, true, has_job_files};
+  if (requested_name.empty() || requested_name == name) return ServerName{name, true, job_ids};
   return make_error(ErrorCode::kFailedPrecondition,
                     "--name is \"{}\", but {} belongs to server \"{}\". Pass that name or another "
                     "--data-directory; to rename the server between jobs, delete {}",

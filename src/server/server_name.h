@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/file_system.h"
 
@@ -13,7 +14,7 @@ struct ServerName {
   // If false, the directory has job files of a release that recorded no name. They may be another
   // server's, so record_server_name must wait until the job has confirmed the name.
   bool is_recorded = false;
-  bool has_job_files = false;
+  std::vector<uint64_t> stored_job_ids;
 };
 
 // Returns the recorded name, else requested_name unless it is empty, else default_name. Records the

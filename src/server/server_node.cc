@@ -117,6 +117,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     hello.set_can_rename(get_options().has_default_name && !has_job_files_);
     hello.set_has_default_name(get_options().has_default_name);
     hello.set_file_system_id(get_options().file_system_id);
+    for (const uint64_t job_id : get_options().stored_job_ids) hello.add_stored_job_ids(job_id);
     hello.set_descriptor_limit(get_options().descriptor_limit);
     hello.set_log_index(get_state().get_log_index());
     hello.set_log_hash(get_state().get_log_hash());
@@ -368,7 +369,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
   rpc::LeaderLink link_;
   bool is_report_due_ = false;
   bool is_draining_ = false;
-  bool has_job_files_ = get_options().has_job_files;  // That an unfinished job may need.
+  bool has_job_files_ = !get_options().stored_job_ids.empty();  // That an unfinished job may need.
   bool must_record_name_ = get_options().must_record_name;
   JobDirectories directories_;
   std::unique_ptr<HostedJob> job_;

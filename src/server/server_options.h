@@ -49,7 +49,7 @@ struct ServerOptions {
   bool must_record_name = false;
   // If set, the server takes another name if its own is in use and no job needs its files.
   bool has_default_name = false;
-  bool has_job_files = false;  // At its start.
+  std::vector<uint64_t> stored_job_ids;  // The jobs that have files at its start.
 
   uint32_t descriptor_limit = net::read_connection_limits().descriptor_count;
   // Returns how many more bytes the process may use. It is called on a background thread. With

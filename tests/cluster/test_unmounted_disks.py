@@ -16,6 +16,7 @@ FULL_SPEED = 1000
 PAUSED_STATUS = 4
 QUARTER_SPEED = 0.25
 RECOVERY_TIMEOUT_SECONDS = 25
+REPLICAS_PER_SERVER = 16
 
 
 class TracedJob:
@@ -86,13 +87,19 @@ class TracedJob:
         """Returns None if no coordinator answers."""
         return (get_status(self.group.address_list, "--timeout-seconds", 2) or {}).get(name)
 
-    def finish_and_check(self):
-        acknowledged_attempts = self.list_acknowledged_attempts()
+    def list_checkpoints(self, server_index):
+        return set(self._directory.glob(f"server-{server_index}/job-*/*.checkpoint"))
+
+    def finish(self):
         (self._directory / "worker-0").write_text(f"{FULL_SPEED}\n")
         self.start_servers()
         self.start_worker()
         self.start_submitter().wait_for_success()
         check_job_result(self._directory / "out", CLOCK_COUNT)
+
+    def finish_and_check(self):
+        acknowledged_attempts = self.list_acknowledged_attempts()
+        self.finish()
         assert acknowledged_attempts <= set(read_commits(self._directory / "out")[:, 2].tolist())
         assert all(process.is_running() for process in self.group.processes)
 
@@ -125,6 +132,7 @@ def test_servers_may_have_been_on_the_unmounted_disks_too(job):
     job.restart_from_stale_log()
     job.unmount_disks("server")
     job.start_servers((0, 1))
+    wait_until(lambda: len(job.cluster.list_job_directories((0, 1))) == 2, "both servers join")
     job.cluster.wait_for_status(lambda status: status["under_replicated_shard_count"] > 0)
     job.kill_clients_and_servers()
     for index in (0, 1):
@@ -168,7 +176,6 @@ def test_commits_survive_a_start_without_any_disk_that_has_seen_them(job, tmp_pa
     job.finish_and_check()
 
 
-@pytest.mark.xfail(strict=False, reason="a longer log without more commits is ignored")
 def test_returning_disks_without_more_commits_let_the_job_continue(job, tmp_path):
     job.kill_clients_and_servers()
     job.group.write_keys(2)  # That log then has every commit.
@@ -199,21 +206,51 @@ def test_returning_disks_without_more_commits_let_the_job_continue(job, tmp_path
     wait_until(has_new_commit, "a new commit", RECOVERY_TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(strict=False, reason="the stopped members wait for the third coordinator")
-def test_two_coordinators_continue_if_the_third_dies_during_log_comparison(job):
+def test_checkpoints_in_a_withdrawn_branch_stay_valid(job):
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)
+    job.group.kill(2)
+    job.cluster.servers.append(None)
+    job.cluster.start_server(3)  # Only the two other logs have its registration.
+    wait_until(lambda: job.cluster.list_job_directories([3]), "server 3 joins")
+    job.restart_without_disks()
+    earlier_checkpoints = job.list_checkpoints(2)
+    job.start_servers((2,))
+    wait_until(lambda: len(job.list_checkpoints(2) - earlier_checkpoints) >= REPLICAS_PER_SERVER,
+               "a checkpoint of each replica")
+    job.kill_clients_and_servers()
+    job.restart_with_disks(0, 1)
+    assert len(job.cluster.wait_for_status()["servers"]) == 4
+    job.finish_and_check()
+    assert all(server.is_running() for server in job.cluster.servers[:3])
+
+
+def test_returning_log_that_is_not_longer_stops_no_member(job):
+    job.kill_clients_and_servers()
+    job.group.kill(0)
+    job.group.write_keys(2)
     job.group.kill(2)
     job.restart_without_disks()
+    etcd_pids = [job.group.get_etcd_pid(index) for index in (1, 2)]
+    job.restart_with_disks(0)
+    assert [job.group.get_etcd_pid(index) for index in (1, 2)] == etcd_pids
+    job.group.kill(0)
+    job.group.write_keys(2)
+
+
+def test_coordinator_with_more_commits_may_die_during_log_comparison(job):
+    job.restart_from_stale_log()
     job.group.kill(0)
     job.mount_disk("coordinator", 0)
     job.group.start(0)
     wait_until(lambda: any("stopping this member" in process.read_log()
                            for process in job.group.processes[1:]), "a stopped member")
     job.group.processes[0].kill()
-    wait_until(lambda: job.group.run_etcdctl(2, "put", "test/0", 1, timeout_seconds=1),
-               "a quorum of coordinators 1 and 2", RECOVERY_TIMEOUT_SECONDS)
+    job.group.start(0)
+    job.group.wait_for_voters()
+    job.finish_and_check()
 
 
-@pytest.mark.xfail(strict=False, reason="a new job without commits makes the branch final")
 def test_repeated_command_does_not_discard_the_job_on_returning_disks(start_spotps, tmp_path):
     job = TracedJob(start_spotps, tmp_path)
     job.group.kill(2)
@@ -229,3 +266,27 @@ def test_repeated_command_does_not_discard_the_job_on_returning_disks(start_spot
     acknowledged_count = len(job.list_acknowledged_attempts())
     wait_until(lambda: (job.get_status_field("committed_unit_count") or 0) >= acknowledged_count,
                f"{acknowledged_count} acknowledged commits", RECOVERY_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("action", ["mount", "cancel and mount", "resume"])
+def test_new_job_pauses_while_servers_have_a_job_that_the_log_lacks(start_spotps, tmp_path, action):
+    job = TracedJob(start_spotps, tmp_path)
+    job.group.kill(2)
+    job.start_worker()
+    job.start_submitter()
+    job.wait_for_acknowledgements()
+    job.restart_without_disks()
+    job.start_servers()
+    job.start_worker()
+    submitter = job.start_submitter()
+    assert submitter.wait_for_exit() == PAUSED_STATUS
+    assert "which the log lacks" in submitter.read_log()
+    assert job.cluster.wait_for_status()["committed_unit_count"] == 0
+    if action == "cancel and mount":
+        job.cluster.run_command("cancel")
+    job.kill_clients_and_servers()
+    if action == "resume":
+        job.finish()
+    else:
+        job.restart_with_disks(0)
+        job.finish_and_check()

@@ -252,6 +252,7 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
     session.server_id = register_server(session);
     if (!session.server_id) return handle_duplicate_name(connection, session);
     session.job_id = state.get_spec().job_id();
+    pause_for_unknown_job(session.hello);
     if (get_pending_map().servers_size() > server_count) {
       arrival_time_ = std::max(arrival_time_, session.hello_time);
     }
@@ -265,6 +266,21 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
     log_.call_when_durable([this, connection] { start_stream(connection); });
   } else {
     start_stream(connection);
+  }
+}
+
+// The first commit of a provisional job discards the jobs on the absent coordinator disks. A resume
+// is the operator's consent to that.
+void ServerSessions::pause_for_unknown_job(const pb::ServerHello& hello) {
+  const protocol::JobState& state = log_.get_pending_state();
+  if (!state.is_job_provisional() || state.get_pause_change_index() != 0) return;
+  for (const uint64_t job_id : hello.stored_job_ids()) {
+    if (job_id == state.get_spec().job_id() || state.has_job_ended(job_id)) continue;
+    return log_.pause_job(fmt::format(
+        "server {} has files of job {}, which the log lacks since its recovery from a single "
+        "disk. If coordinators run without their disks, start them with those first: resuming "
+        "this new job discards that one",
+        hello.name(), job_id));
   }
 }
 

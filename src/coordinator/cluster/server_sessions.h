@@ -56,6 +56,7 @@ class ServerSessions {
   Status check_log_position(const pb::ServerHello& hello) const;
   void release_servers();
   Status check_server_name(const pb::ServerHello& hello, uint64_t job_id) const;
+  void pause_for_unknown_job(const pb::ServerHello& hello);
   void handle_duplicate_name(net::ConnectionId connection, Session& session);
   void admit_waiting_servers();
   void admit_server(net::ConnectionId connection, Session& session);

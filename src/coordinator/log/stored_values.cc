@@ -163,6 +163,11 @@ Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
       base::hash_bytes(fmt::format("{} {} {}", state.get_spec().job_id(),
                                    state.get_committed_unit_count(), has_unfinished_job(state))));
   work.set_log_index(state.get_log_index());
+  work.set_log_hash(state.get_log_hash());
+  work.set_has_unfinished_job(has_unfinished_job(state));
+  if (state.is_job_provisional()) {
+    work.set_first_provisional_index(state.get_term().branch_origin().log_index() + 1);
+  }
   if (has_unfinished_job(state)) {
     work.set_checkpoint_index(std::max(base.log_index(), find_synced_index(state.get_shard_map())));
   }

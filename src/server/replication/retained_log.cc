@@ -11,6 +11,13 @@ std::optional<protocol::LogIndex> RetainedLog::find_commit_index(
   return found->second;
 }
 
+protocol::LogPosition RetainedLog::get_file_position(protocol::LogPosition position) const {
+  if (!state_.get_term().has_branch_origin() || state_.is_job_provisional()) return position;
+  const pb::BranchOrigin& origin = state_.get_term().branch_origin();
+  if (position.index <= origin.log_index()) return position;
+  return {origin.log_index(), origin.log_hash()};
+}
+
 Status RetainedLog::install_snapshot(const pb::JobSnapshot& snapshot) {
   ASSIGN_OR_RETURN(state_, protocol::JobState::restore(snapshot));
   reset_entries();

@@ -51,6 +51,11 @@ class RetainedLog {
             get_entry(position.index).position.hash != position.hash);
   }
 
+  // Returns the position that a file records for `position`. Until the first commit of a
+  // provisional branch that is the branch's origin, which has the same rows, so the file survives a
+  // withdrawal.
+  protocol::LogPosition get_file_position(protocol::LogPosition position) const;
+
   // Returns whether the log has been in that term since the job's start or the last snapshot.
   bool has_term(uint64_t term_nonce) const { return term_nonces_.contains(term_nonce); }
 

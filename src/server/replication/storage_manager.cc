@@ -349,7 +349,7 @@ void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
       },
       [this, shard, replica, rows, position] {
         if (!verify_position(*position)) return;
-        replica->record_checkpoint(position->index);
+        replica->record_checkpoint(position->index, position->index);
         replicas_.install_rows(*replica, rows, *position);
         disk_budget_.record_checkpoint_file(shard, get_checkpoint_bytes(*replica));
         finish_operation(shard);
@@ -375,6 +375,7 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   checkpoint_times_[shard] = context_.now();
   CheckpointWrite& write = checkpoint_writes_[shard];
   write.position = replica->get_applied_position();
+  write.file_position = replicas_.get_log().get_file_position(write.position);
   write.scan = std::make_unique<ShardScan>(context_, replica->get_executor());
   write.replica = std::move(replica);
   if (!idle_writers_.empty()) {
@@ -383,7 +384,7 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   }
   context_.run_in_background(
       [this, shard, &write] {
-        return checkpoints_.start_checkpoint(shard, write.position, write.writer);
+        return checkpoints_.start_checkpoint(shard, write.file_position, write.writer);
       },
       [this, &write] { read_next_chunk(write); });
 }
@@ -403,7 +404,7 @@ void StorageManager::write_chunk(CheckpointWrite& write, const ShardScan::Chunk&
       [this, shard, &write, chunk] { return checkpoints_.write_chunk(shard, chunk, write.writer); },
       [this, shard, &write, is_last = chunk.is_last] {
         if (!is_last) return read_next_chunk(write);
-        write.replica->record_checkpoint(write.position.index);
+        write.replica->record_checkpoint(write.position.index, write.file_position.index);
         disk_budget_.record_checkpoint_file(shard, write.writer.get_offset());
         idle_writers_.push_back(std::move(write.writer));
         finish_operation(shard);

@@ -51,6 +51,7 @@ class StorageManager {
   struct CheckpointWrite {
     std::shared_ptr<Replica> replica;
     protocol::LogPosition position;
+    protocol::LogPosition file_position;
     std::unique_ptr<ShardScan> scan;
     RecordWriter writer;
   };

@@ -134,6 +134,36 @@ TEST(SelectSeedTest, ProvisionalBranchIsWithdrawnOnlyWhileNothingDependsOnIt) {
   }
 }
 
+TEST(SelectSeedTest, LongerLogOfAnUnfinishedJobOutranksABranchWithoutCommits) {
+  const struct {
+    const char* name;
+    uint64_t branch_work_hash, first_provisional_index, returning_work_hash, returning_log_index;
+    bool has_unfinished_job, is_withdrawn;
+  } test_cases[] = {
+      {"more batches with the same work", 1, 0, 1, 21, true, true},
+      {"the same batches", 1, 0, 1, 20, true, false},
+      {"more batches between jobs", 1, 0, 1, 21, false, false},
+      {"the branch has only created a job", 3, 21, 2, 30, true, true},
+      {"the branch has ended a job before", 3, 25, 2, 30, true, false},
+      {"the returning job has ended", 3, 21, 2, 30, false, false},
+  };
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    pb::LogSummary log = make_branch_report(3, 3, 1).log();
+    log.mutable_work()->set_work_hash(test_case.branch_work_hash);
+    log.mutable_work()->set_first_provisional_index(test_case.first_provisional_index);
+    pb::LogSummary& origin = *log.mutable_records()->mutable_branches(0)->mutable_origin();
+    origin = make_log_report(2, 9).log();
+    origin.mutable_work()->set_work_hash(1);
+    origin.mutable_work()->set_log_index(20);
+    pb::LogSummary returning = make_log_report(2, 10).log();
+    returning.mutable_work()->set_work_hash(test_case.returning_work_hash);
+    returning.mutable_work()->set_log_index(test_case.returning_log_index);
+    returning.mutable_work()->set_has_unfinished_job(test_case.has_unfinished_job);
+    EXPECT_EQ(outranks_branch(returning, log), test_case.is_withdrawn);
+  }
+}
+
 TEST(SelectSeedTest, RecoveryWithoutACoordinatorAcceptsACorruptLog) {
   pb::MemberReport corrupt = make_empty_report();
   corrupt.set_has_corrupt_log(true);
