@@ -33,7 +33,9 @@ In the test, ten commits followed the loss within 3.9 s with the default memory,
 wait for its standby, since one worker with a slow link would then delay a job without any fault.
 
 **Still open:** without a second worker the frame is read from its start, and a standby with a slower link must first read the rest.
-With the default unit size, [a slow shared link](zstd-takeover-slow-with-default-runs.md) also still stops commits.
+In the first case only the lost process had the decoder's state, which libzstd cannot export.
+In the second, the reader would have to wait for its standby, so that one slow worker would set the job's speed.
+[Runs of the default length](zstd-takeover-slow-with-default-runs.md) needed a fix of their own.
 
 The gzip test's first object had 21 MB of text, less than one interval; it now has 200 MB and the same limit.
 

@@ -39,6 +39,8 @@ class ByteStream {
   // Returns the number of stored bytes that have been consumed.
   uint64_t get_stored_offset() const { return next_offset_ - input_.size(); }
 
+  std::chrono::steady_clock::duration get_frame_time() const { return frame_time_; }
+
   // Appends byte_count bytes to output, or fewer at the end of the stream, and returns how many.
   // Returns kDataLoss if the compressed data is corrupt or truncated.
   Result<size_t> append_to(std::string& output, size_t byte_count);

@@ -188,8 +188,6 @@ def test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time(
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="a read that a slow link delays is repeated from the frame's start")
 def test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_loss(
         server, start_job):  # noqa: F811
     generator = random.Random(1)

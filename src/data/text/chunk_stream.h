@@ -46,6 +46,7 @@ class ChunkStream {
   Result<TextChunk> read_chunk();
 
   uint64_t get_stored_offset() const { return stream_->get_stored_offset(); }
+  std::chrono::steady_clock::duration get_frame_time() const { return stream_->get_frame_time(); }
   bool is_zstd() const { return stream_->is_zstd(); }
 
  private:

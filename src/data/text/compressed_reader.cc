@@ -18,7 +18,8 @@ constexpr uint64_t kEndOfFile = UINT64_MAX;  // As a row index.
 constexpr uint64_t kTailDivisor = 20;
 // A pass from a seek point requests this much at a time, once it has used the estimated bytes.
 constexpr uint64_t kReadAheadSize = 2 << 20;
-constexpr uint64_t kMinPacedFileSize = 32 << 20;
+// Of reading time within a zstd frame. A standby repeats what was read after the last point.
+constexpr std::chrono::seconds kFramePointInterval(1);
 
 RowDelimiter make_file_delimiter(const OpenFile& file) {
   return make_row_delimiter(
@@ -106,6 +107,7 @@ class CompressedReader final : public FileReader {
     SeekIndex::Point point;  // The last one before batches.
     bool is_point_used = false;
     uint64_t text_size = 0;  // Decoded since point.
+    std::chrono::steady_clock::duration point_frame_time{0};
   };
 
   Result<uint64_t> find_row(uint64_t position) {
@@ -170,6 +172,13 @@ class CompressedReader final : public FileReader {
     return has_seek_points() ? file_.options.seek_index->find_point(file_hash_, row) : nullptr;
   }
 
+  bool is_point_due() const {
+    return pass_.text_size >= kSeekPointInterval ||
+           (file_.options.seek_index->allows_standby_decoder() && pass_.stream->is_zstd() &&
+            pass_.stream->get_frame_time() / kFramePointInterval !=
+                pass_.point_frame_time / kFramePointInterval);
+  }
+
   void record_point() {
     auto point = std::make_shared<pb::SeekPoint>(pass_.stream->save_point());
     point->set_file_hash(file_hash_);
@@ -179,6 +188,7 @@ class CompressedReader final : public FileReader {
     pass_.point = std::move(point);
     pass_.is_point_used = false;
     pass_.text_size = 0;
+    pass_.point_frame_time = pass_.stream->get_frame_time();
   }
 
   // Returns the first stored byte that a pass from point needs, which may be null. Takes over a
@@ -245,7 +255,7 @@ class CompressedReader final : public FileReader {
     if (file_.entry.estimated_row_count() > 0 || pass_.byte_count > kMaxRetainedRowBytes) {
       pass_.batches.clear();
     }
-    if (has_seek_points() && pass_.text_size >= kSeekPointInterval) record_point();
+    if (has_seek_points() && is_point_due()) record_point();
     if (pass_.is_resumed) prefetch_next_bytes(pass_.stream->get_stored_offset());
     ASSIGN_OR_RETURN(const TextChunk chunk, pass_.stream->read_chunk());
     pass_.text_size += chunk.get_text().size();
