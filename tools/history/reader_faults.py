@@ -30,6 +30,11 @@ class InputRequest:
                 other.first_offset <= self.last_offset)
 
 
+def find_worker_name(request: Any) -> str | None:
+    match = re.search(r"Credential=(worker-\d+)/", request.headers.get("Authorization", ""))
+    return match[1] if match else None
+
+
 class ReaderFaults:
     """A worker's access key ID must be its name."""
 
@@ -45,17 +50,17 @@ class ReaderFaults:
 
     def handle_request(self, request: Any) -> str | None:
         """Returns the fault that the storage server applies to a read of the input."""
-        match = re.search(r"Credential=(worker-\d+)/", request.headers["Authorization"])
-        if not match:
+        name = find_worker_name(request)
+        if not name:
             return None
         if self._is_fault_due and not self._get_active_fault():
             self._is_fault_due = False
-            self._fault = AppliedFault(next(self._kinds), match[1], 0, time.monotonic(), None)
+            self._fault = AppliedFault(next(self._kinds), name, 0, time.monotonic(), None)
         fault = self._get_active_fault()
-        kind = fault.kind if fault and fault.name == match[1] else None
+        kind = fault.kind if fault and fault.name == name else None
         first_offset, last_offset = map(int, re.findall(r"\d+", request.headers["Range"]))
         self.requests.append(
-            InputRequest(match[1], request.path, first_offset, last_offset, time.monotonic(), kind))
+            InputRequest(name, request.path, first_offset, last_offset, time.monotonic(), kind))
         if kind == "hung_reader":
             time.sleep(FAULT_SECONDS)
         return "slow_body" if kind == "slow_reader" else None

@@ -10,7 +10,7 @@ from . import recording, runs, timing
 from .counted_input import CountedInput, find_pyarrow_python, read_counts
 from .job_sequence import Job, JobSequence, JobStatus
 from .outcomes import check_commit_counts, check_outcomes
-from .reader_faults import ReaderFaults, measure_repeated_reads
+from .reader_faults import ReaderFaults, find_worker_name, measure_repeated_reads
 from .recording import RunSpec
 from .records import History, Violation
 
@@ -131,15 +131,17 @@ class PausedSplitSequence(SplitSequence):
         super().__init__(spec, binary, directory)
         self._original_object = self._storage.objects[CHANGED_OBJECT_PATH]
         self._has_object_changed = False
+        self._change_lock = threading.Lock()
 
     def _start_workers(self) -> None:
         self._start_builtin_workers(WORKER_COUNT, "--input-memory-mib=16")
 
     def _select_request_fault(self, request: Any) -> str | None:
-        """Changes the object after planning, which precedes the first request of a worker."""
-        if self._reader_faults.requests and not self._has_object_changed:
-            self._has_object_changed = True
-            self._storage.put_object(CHANGED_OBJECT_PATH, self._original_object[0] * 2)
+        """Changes the object after planning, and before any request of a worker is answered."""
+        with self._change_lock:
+            if find_worker_name(request) and not self._has_object_changed:
+                self._has_object_changed = True
+                self._storage.put_object(CHANGED_OBJECT_PATH, self._original_object[0] * 2)
         return super()._select_request_fault(request)
 
     def _submit_job(self, name: str) -> Job:
