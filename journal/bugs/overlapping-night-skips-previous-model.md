@@ -10,7 +10,6 @@ Night 3 selected its `--init-model` by a pattern, night 2 published while night 
 All commands exited with 0, and every later model lacked night 2. Release 0.3.0 does the same.
 
 **Fix:** after planning, `submit` asks the cluster for an unfinished job again, then lists the pattern again, and plans anew if its last match
-has changed. The check and the submission are separate requests: a submitter that is suspended between them for the whole of another job would
-still miss that job's model.
+has changed. [The submission is conditional](suspended-submitter-skips-previous-night.md) on no job having run since.
 
 **Cost:** one request and one listing for a job with such a pattern.

@@ -11,6 +11,7 @@
 #include "protocol/job_state.h"
 #include "rpc/timing.h"
 #include "submit/init_model.h"
+#include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
 #include "submit/mount_watchdog.h"
@@ -27,7 +28,8 @@ struct SubmitOptions {
   double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
 };
 
-Result<pb::JobSpec> resume_spec(const submit::JobCommand& command, const pb::JobReply& job) {
+Result<pb::JobSpec> resume_spec(submit::JobCommand command, const pb::JobReply& job) {
+  command.is_job_running = job.phase() == pb::PHASE_RUNNING;
   return submit::make_resumed_spec(command, job.spec(), job.phase() == pb::PHASE_SEALED);
 }
 
@@ -53,7 +55,8 @@ Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
     RETURN_IF_ERROR(job.status());
     if (protocol::is_unfinished(job->phase())) return resume_spec(command, *job);
     if (!spec.ok()) return spec;
-    // Another job may have published its model during the planning.
+    // Another job may have published its model during the planning, or do so before the submission.
+    spec->set_previous_job_id(job->spec().job_id());
     ASSIGN_OR_RETURN(const bool is_current, submit::has_last_init_model(run));
     if (is_current) return spec;
   }
@@ -76,13 +79,16 @@ Status submit_job(const SubmitOptions& options) {
   ASSIGN_OR_RETURN(run.command_identity, submit::identify_command(options.job, run, ""));
   if (has_model) return submit::confirm_published_model(run).status();
   const std::string scratch_directory = run.output_directory + "/converted-input";
-  ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
   bool has_ended = false;
   run.on_status = [&](const pb::JobStatus& status) {
     watchdog.reset();  // The training needs no output, and the export has its own watchdog.
     has_ended = !protocol::is_unfinished(status.phase());
   };
-  Status status = submit::run_job(run, spec);
+  Status status;
+  do {
+    ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
+    status = submit::run_job(run, spec);
+  } while (status.code() == submit::kPlanOutdated);
   if (status.ok() || has_ended) {
     RETURN_IF_ERROR(base::get_posix_file_system().remove_path(scratch_directory));
   }

@@ -226,8 +226,9 @@ Status adopt_equivalent_urls(const std::vector<std::string>& locations,
   return {};
 }
 
-void adopt_moved_files(const data::InputOptions& input, const pb::Manifest& manifest,
-                       const std::vector<pb::InputFile*>& files) {
+std::vector<MovedFile> adopt_moved_files(const data::InputOptions& input,
+                                         const pb::Manifest& manifest,
+                                         const std::vector<pb::InputFile*>& files) {
   std::map<std::string, pb::InputFile*> unnamed_files;
   std::set<std::string> stored_identities;
   for (pb::InputFile* file : files) {
@@ -236,12 +237,12 @@ void adopt_moved_files(const data::InputOptions& input, const pb::Manifest& mani
     const bool has_hash = file->content_hash() != 0 || !file->segment_hashes().empty();
     if (has_hash && file->sample_time_ms() == 0) unnamed_files[identity] = file;
   }
-  if (unnamed_files.empty()) return;
+  if (unnamed_files.empty()) return {};
   std::multimap<std::string, pb::InputFile> new_files;
   for (const std::string& location : input.locations) {
     if (object_store::is_url(location)) continue;
     const auto listing = list_location_files(input, location);
-    if (!listing.ok()) return;  // The comparison of the commands reports it.
+    if (!listing.ok()) return {};  // The comparison of the commands reports it.
     for (const pb::InputFile& file : *listing) {
       const std::string identity = identify_location(file.location());
       unnamed_files.erase(identity);
@@ -255,15 +256,18 @@ void adopt_moved_files(const data::InputOptions& input, const pb::Manifest& mani
     const auto match = std::find_if(begin, end, [&](const auto& entry) {
       return has_bytes_at(*file, entry.second.location());
     });
-    if (match == end) return;
+    if (match == end) return {};
     moves.emplace_back(file, new_files.extract(match).mapped());
   }
   const auto has_rows = [&](const auto& entry) { return may_have_rows(entry.second, manifest); };
-  if (moves.empty() || std::ranges::any_of(new_files, has_rows)) return;
+  if (moves.empty() || std::ranges::any_of(new_files, has_rows)) return {};
+  std::vector<MovedFile> moved_files;
   for (const auto& [file, moved_file] : moves) {
+    moved_files.push_back({file, *file});
     file->set_location(moved_file.location());
     file->set_version(moved_file.version());
   }
+  return moved_files;
 }
 
 bool may_have_rows(const pb::InputFile& file, const pb::Manifest& manifest) {

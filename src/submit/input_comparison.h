@@ -18,11 +18,17 @@ Status adopt_equivalent_urls(const std::vector<std::string>& locations,
                              const std::vector<pb::InputFile*>& files,
                              const std::stop_token& stop_token);
 
+struct MovedFile {
+  pb::InputFile* file;
+  pb::InputFile previous_value;
+};
+
 // Gives each of files that input does not name the path of a local file of input that has the same
 // name, partition directories and bytes. Changes nothing unless each such file has one, and input
 // has no other new local file with rows in manifest's format.
-void adopt_moved_files(const data::InputOptions& input, const pb::Manifest& manifest,
-                       const std::vector<pb::InputFile*>& files);
+std::vector<MovedFile> adopt_moved_files(const data::InputOptions& input,
+                                         const pb::Manifest& manifest,
+                                         const std::vector<pb::InputFile*>& files);
 
 // Returns false only if file is known to have no rows.
 bool may_have_rows(const pb::InputFile& file, const pb::Manifest& manifest);

@@ -17,6 +17,7 @@ struct JobCommand {
   std::string scratch_directory;  // See plan_job.
   // The job's state is in --output, which is thus the job's own wherever it has been moved.
   bool is_job_in_output = false;
+  bool is_job_running = false;  // Its workers may be reading the stored paths.
 };
 
 // Removes the working directory's influence from a path, and the query from a URL. Stored

@@ -59,7 +59,8 @@ Result<Settings> describe_requested_settings(const JobCommand& command, bool is_
     if (stored_spec.settings().contains(name)) settings[name] = stored_spec.settings().at(name);
   };
   if (!is_own_command) {
-    ASSIGN_OR_RETURN(const pb::JobSpec new_spec, make_new_spec(command));
+    ASSIGN_OR_RETURN(const pb::JobSpec new_spec,
+                     make_new_spec(command, /*may_lack_match=*/!has_warm_start(stored_spec)));
     ASSIGN_OR_RETURN(const pb::Workload new_workload, models::parse_workload(new_spec.workload()));
     settings = new_spec.settings();
     // Releases differ in what they inherit from the same model.
@@ -127,21 +128,32 @@ Status store_url_content_hashes(const RunOptions& run, pb::Workload& workload) {
   return add_url_content_hashes(files, run.stop_token);
 }
 
-Status adopt_equivalent_locations(const JobCommand& command, pb::Workload& workload) {
+Result<std::vector<MovedFile>> adopt_equivalent_locations(const JobCommand& command,
+                                                          pb::Workload& workload) {
+  std::vector<MovedFile> moved_files;
   const auto adopt_locations = [&](const data::InputOptions& input, const pb::Manifest& manifest,
                                    const std::vector<pb::InputFile*>& files) {
-    adopt_moved_files(input, manifest, files);
+    std::ranges::move(adopt_moved_files(input, manifest, files), std::back_inserter(moved_files));
     return adopt_equivalent_urls(input.locations, files, command.run.stop_token);
   };
   RETURN_IF_ERROR(adopt_locations({.locations = command.run.validation_paths},
                                   workload.validation_manifest(), list_validation_files(workload)));
-  return adopt_locations(command.job.input, workload.manifest(), list_data_files(workload));
+  RETURN_IF_ERROR(
+      adopt_locations(command.job.input, workload.manifest(), list_data_files(workload)));
+  return moved_files;
+}
+
+// The command's copy of an intact file may be temporary.
+void restore_intact_locations(const std::vector<MovedFile>& moved_files) {
+  for (const auto& [file, previous_value] : moved_files) {
+    if (data::check_local_file(previous_value).ok()) *file = previous_value;
+  }
 }
 
 Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                 bool is_sealed) {
   ASSIGN_OR_RETURN(pb::Workload workload, recover_workload(command, stored_spec, is_sealed));
-  RETURN_IF_ERROR(adopt_equivalent_locations(command, workload));
+  ASSIGN_OR_RETURN(const auto moved_files, adopt_equivalent_locations(command, workload));
   ASSIGN_OR_RETURN(const bool is_own_command, match_own_command(command, stored_spec, workload));
   if (is_own_command) RETURN_IF_ERROR(check_input_is_not_replaced(command, stored_spec, workload));
   pb::JobSpec requested_spec;
@@ -152,6 +164,7 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, const pb::JobSpec& st
       std::max(spec.max_bad_row_count(), command.job.input.max_bad_row_count));
   (*spec.mutable_settings())[kMaxBadRowsSetting] = fmt::to_string(spec.max_bad_row_count());
   RETURN_IF_ERROR(check_same_settings(spec, requested_spec));
+  if (command.is_job_running) restore_intact_locations(moved_files);
   const auto revise_manifest = [&](const auto& locations, const std::string& scratch_directory,
                                    pb::Manifest& manifest) {
     manifest.set_max_bad_row_count(spec.max_bad_row_count());
@@ -192,9 +205,9 @@ Result<pb::JobSpec> plan_command(const JobCommand& command) {
   return spec;
 }
 
-Result<pb::JobSpec> make_new_spec(const JobCommand& command) {
+Result<pb::JobSpec> make_new_spec(const JobCommand& command, bool may_lack_match) {
   RunOptions run = command.run;
-  RETURN_IF_ERROR(select_last_init_model(run));
+  RETURN_IF_ERROR(select_last_init_model(run, may_lack_match));
   return plan_command({command.job, run, command.scratch_directory});
 }
 

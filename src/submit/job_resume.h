@@ -7,8 +7,8 @@ namespace spotps::submit {
 // Plans and prepares a new job, with command.run.init_model_directory as its warm start.
 Result<pb::JobSpec> plan_command(const JobCommand& command);
 
-// Like plan_command, but first resolves a pattern of --init-model.
-Result<pb::JobSpec> make_new_spec(const JobCommand& command);
+// Like plan_command, but first resolves a pattern of --init-model with select_last_init_model.
+Result<pb::JobSpec> make_new_spec(const JobCommand& command, bool may_lack_match = false);
 
 // Returns stored_spec with command's --max-bad-rows, which may be higher, and with its renewed
 // URLs and recovered files. Returns kOtherJobUnfinished if command asks for another job.

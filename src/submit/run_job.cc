@@ -191,8 +191,13 @@ class JobRunner {
         const pb::Message reply,
         client_.call_coordinator(request, pb::Message::kJobReply, options_.outage_timeout));
     const pb::JobReply& job = reply.job_reply();
-    if (job.spec().job_id() != requested_spec.job_id() && protocol::is_unfinished(job.phase())) {
-      return resume_job(job, requested_spec);
+    if (const uint64_t latest_job_id = job.spec().job_id(); latest_job_id != job_id_) {
+      if (protocol::is_unfinished(job.phase())) return resume_job(job, requested_spec);
+      if (requested_spec.has_previous_job_id() &&
+          requested_spec.previous_job_id() != latest_job_id) {
+        static_cast<void>(models::remove_workload_file(requested_spec.workload()));
+        return make_error(kPlanOutdated, "job {} has run since the planning", latest_job_id);
+      }
     }
     spdlog::info("job {}: {} partitions, {} clocks, staleness bound {}", requested_spec.job_id(),
                  requested_spec.partition_count(), requested_spec.clock_count(),

@@ -1,6 +1,7 @@
 """Which commands are given a job or a published model, and what a resume needs."""
 
 import gzip
+import itertools
 import json
 import os
 import random
@@ -149,6 +150,58 @@ def test_night_continues_the_model_that_is_published_during_its_planning(storage
     cluster.start_worker()
     last_night.wait_for_success()
     assert read_key_counts(tmp_path / "models/3") == {1: 10, 2: 10, 3: 10}
+
+
+@pytest.mark.parametrize("earlier_days", [[], [1]], ids=["new cluster", "used cluster"])
+def test_night_continues_the_model_that_is_published_after_its_last_listing(
+        storage, cluster, tmp_path, earlier_days):
+    def make_night(day):
+        (tmp_path / f"day-{day}").write_bytes(make_rows(day))
+        return ["--model", "integer", "--data", tmp_path / f"day-{day}", "--init-model",
+                "s3://bucket/models/*/model", "--output", f"s3://bucket/models/{day}"]
+
+    for day in earlier_days:
+        cluster.run_job(*make_night(day)).wait_for_success()
+    # The pattern is evaluated before and after the planning. Of each evaluation's two listings,
+    # only the first can have matches.
+    listing_numbers = itertools.count(1)
+    storage.select_request_fault = barrier = RequestBarrier(
+        lambda request: request.path.endswith("/model/model/model.json")
+        and next(listing_numbers) == 2)
+    last_night = cluster.start_submitter(*make_night(3))
+    barrier.wait_for_request()
+    last_night.send_signal(signal.SIGSTOP)
+    barrier.release_requests()
+    cluster.run_job(*make_night(2)).wait_for_success()
+    last_night.send_signal(signal.SIGCONT)
+    cluster.start_worker()
+    last_night.wait_for_success()
+    assert read_key_counts("s3://bucket/models/3") == dict.fromkeys([*earlier_days, 2, 3], 10)
+
+
+def test_first_night_finishes_with_an_output_outside_its_pattern(cluster, tmp_path):
+    arguments = ["--model", "integer", "--data", write_parts(tmp_path / "input", [10]),
+                 "--init-model", tmp_path / "models/*/model", "--output"]
+    assert cluster.run_submitter(*arguments, tmp_path / "other").wait_for_exit() == 1
+    cluster.seal_job(*arguments, tmp_path / "models/1")
+    cluster.run_submitter(*arguments, tmp_path / "other").wait_for_success()
+    assert read_key_counts(tmp_path / "other") == {0: 10}
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["text", "gzip"])
+def test_command_on_a_copy_does_not_redirect_the_running_job(cluster, make_arguments, tmp_path,
+                                                             encode):
+    arguments = make_arguments(write_parts(tmp_path / "input", [10, 20], encode))
+    copy = shutil.copytree(tmp_path / "input", tmp_path / "copy")
+    cluster.abandon_job(*arguments)
+    submitter = cluster.start_submitter("--model", "integer", "--data", copy, "--output",
+                                        tmp_path / "other")
+    wait_until(lambda: "resuming job" in submitter.read_log(), "the resume")
+    submitter.kill()
+    shutil.rmtree(copy)
+    (tmp_path / "input" / "part-2").write_bytes(encode(make_rows(2)))
+    cluster.run_job(*arguments).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {0: 10, 1: 20}
 
 
 @pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["text", "gzip"])

@@ -47,8 +47,12 @@ void OperatorService::submit_job(net::ConnectionId connection, const pb::Message
     return send_reply(connection, protocol::make_refusal(request, error));
   }
   const protocol::JobState& pending_state = log_.get_pending_state();
+  const bool is_plan_current =
+      !spec.has_previous_job_id() || spec.previous_job_id() == pending_state.get_spec().job_id();
+  spec.clear_previous_job_id();
   // A repeated request learns its job's outcome, and does not run the job again.
-  if (!has_unfinished_job(pending_state) && !pending_state.has_job_ended(spec.job_id())) {
+  if (is_plan_current && !has_unfinished_job(pending_state) &&
+      !pending_state.has_job_ended(spec.job_id())) {
     if (has_unfinished_job(log_.get_durable_state())) {
       return log_.call_when_durable([=, this] { submit_job(connection, request); });
     }
