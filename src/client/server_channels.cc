@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "protocol/messaging.h"
@@ -116,17 +117,25 @@ std::vector<protocol::ServerId> ServerChannels::list_late_servers() const {
     base::Duration& wait = waits[pending.request.server_id];
     wait = std::max(wait, now - pending.start_time);
   }
-  std::vector<base::Duration> latencies;
-  latencies.reserve(channels_.size());
+  // The servers of one machine fail together, so the median counts each machine once.
+  std::map<std::string_view, base::Duration> latencies_by_machine;
   for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
     const Channel& channel = channels_[server_id];
     const base::Duration latency = std::max(waits[server_id], channel.stage_latency);
-    if (channel.has_replicas) latencies.push_back(latency);
+    if (channel.has_replicas) {
+      base::Duration& machine_latency =
+          latencies_by_machine.try_emplace(map_.servers(server_id).machine(), latency)
+              .first->second;
+      machine_latency = std::min(machine_latency, latency);
+    }
     // Reports are sent between a worker's waits, so a wait that has just ended counts too.
     if (now - channel.stage_reply_time < std::min(channel.stage_latency, rpc::kHeartbeatInterval))
       waits[server_id] = latency;
   }
-  if (latencies.empty()) return {};
+  if (latencies_by_machine.empty()) return {};
+  std::vector<base::Duration> latencies;
+  latencies.reserve(latencies_by_machine.size());
+  for (const auto& [machine, latency] : latencies_by_machine) latencies.push_back(latency);
   const auto median = latencies.begin() + (std::ssize(latencies) - 1) / 2;
   std::ranges::nth_element(latencies, median);
   const base::Duration threshold =

@@ -23,7 +23,7 @@ enum class Availability {
 struct ServerCapacity {
   Availability availability = Availability::kLive;
   // The fraction of an even number of replicas that it should hold. It receives more only to
-  // replace a lost replica that fits nowhere else.
+  // replace a lost replica, or an unsynced one of an evicted server, that fits nowhere else.
   double share = 1;
   // The replicas, retired ones included, that fit into its memory and disk. It never receives more.
   double max_replica_count = INFINITY;

@@ -361,12 +361,18 @@ void ReplicaManager::update_shares() {
     // replace it.
     const bool is_serving =
         log_.is_job_running() && server.liveness == Liveness::kLive && !server.is_silence_shared;
-    observations.push_back({.is_lost = server.liveness == Liveness::kLost,
-                            .is_punctual = delay < rpc::kLateHeartbeatDelay,
-                            .is_blocking = is_serving && (is_late || is_overloaded),
-                            .is_delaying = is_serving && is_delaying,
-                            .cannot_copy = has_unreachable_source(server_id),
-                            .disk_stall = disk_stall});
+    // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
+    const bool is_blocking_sync = reports.busy_worker_count == 0 &&
+                                  server.liveness == Liveness::kLive &&
+                                  disk_stall >= rpc::kReassignmentDeadline / 2 &&
+                                  log_.get_pending_state().count_under_replicated_shards() > 0;
+    observations.push_back(
+        {.is_lost = server.liveness == Liveness::kLost,
+         .is_punctual = delay < rpc::kLateHeartbeatDelay,
+         .is_blocking = is_blocking_sync || (is_serving && (is_late || is_overloaded)),
+         .is_delaying = is_serving && is_delaying,
+         .cannot_copy = has_unreachable_source(server_id),
+         .disk_stall = disk_stall});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),

@@ -1,0 +1,13 @@
+# A server with a hung disk keeps a sealed job under-replicated
+
+- **Status:** fixed
+- **Severity:** 3
+- **Area:** Servers
+- **Found by:** the tester of the core
+- **Test:** `tests/cluster/test_hung_server_eviction.py::test_hung_server_of_a_sealed_job_is_evicted`
+
+Another server was lost, and the hung one received replicas that it could never sync. Only busy workers' reports led to an eviction.
+
+**Fix:** while no worker is busy and a shard is under-replicated, a WAL write that has taken 5 s counts as such a report.
+
+**Cost:** none.
