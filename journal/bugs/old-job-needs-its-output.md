@@ -8,7 +8,7 @@
 - **Known issue:** A job of 0.2.0 with over about 15,000 input files cannot be finished if its `--output`, which has their list, is lost.
 
 Both paths planned a new job, with the current reading rules and file order, and required the stored job to equal it. A lost
-conversion is now made directly from its source, with the job's own schema. With another output, the files are compared as a set,
+conversion is now made directly from its source, with the job's own schema. With another output, the files are compared as a set within each location,
 and across reading versions the format is compared on its options.
 
 A job of 0.2.0 whose long file list was lost with `--output` still cannot finish: `submit` exits with 1, and names the missing

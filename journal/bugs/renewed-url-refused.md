@@ -16,6 +16,7 @@ Both resumes exited with 6, so the job could only be discarded. Both were regres
   conversion is lost too, nothing can be compared, and the command is still refused.
 
 An earlier release's job has no hash of the contents. If its URL has expired and the server sends no version, the job has recorded only a size, which
-cannot tell `?token=2` from `?day=2`. Release 0.3.0 accepts both, and so published the wrong day's model. The refusal stays.
+cannot tell `?token=2` from `?day=2`. Release 0.3.0 accepts both, and so published the wrong day's model. No fix is possible: the job's day and another day of the
+same size leave the same record, so any rule that accepts the renewed token accepts the other day too. The refusal publishes nothing wrong.
 
 **Cost:** such a resume of a job of 0.1.0 converts each of these files once more.

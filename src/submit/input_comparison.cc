@@ -315,16 +315,34 @@ bool names_stored_urls(const JobCommand& command, const pb::Workload& workload) 
   });
 }
 
-bool has_same_files(const pb::Manifest& left, const pb::Manifest& right) {
-  const auto collect_versions = [](const pb::Manifest& manifest) {
+bool has_same_files(const pb::Manifest& left, const pb::Manifest& right, bool compares_order) {
+  const auto collect_versions = [&](const pb::Manifest& manifest) {
     std::vector<pb::InputFile> files;
     for (const pb::InputFile& file : manifest.files()) files.push_back(data::get_source_file(file));
     data::remove_duplicate_files(files);  // Releases before 0.4.0 kept each path of a file.
-    std::multiset<FileVersion> versions;
-    for (const pb::InputFile& file : files) versions.insert(identify_version(file));
+    std::vector<FileVersion> versions(files.size());
+    std::ranges::transform(files, versions.begin(), identify_version);
+    if (!compares_order) std::ranges::sort(versions);
     return versions;
   };
   return !left.files().empty() && collect_versions(left) == collect_versions(right);
+}
+
+bool follows_location_order(const data::InputOptions& input, const pb::Manifest& manifest) {
+  std::map<std::string, size_t> location_indexes;
+  for (size_t index = 0; index < input.locations.size(); ++index) {
+    const auto files = list_location_files(input, input.locations[index]);
+    if (!files.ok()) continue;  // The comparison of the files reports it.
+    for (const pb::InputFile& file : *files) {
+      location_indexes.emplace(identify_location(file.location()), index);
+    }
+  }
+  std::vector<size_t> indexes;
+  for (const pb::InputFile& file : manifest.files()) {
+    const std::string identity = identify_location(data::get_source_file(file).location());
+    if (const auto entry = location_indexes.extract(identity)) indexes.push_back(entry.mapped());
+  }
+  return std::ranges::is_sorted(indexes);
 }
 
 Status check_input_is_comparable(const pb::JobSpec& spec, const pb::Workload& workload) {

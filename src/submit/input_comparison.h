@@ -42,9 +42,12 @@ Result<std::vector<pb::InputFile>> list_command_files(const JobCommand& command,
 // Returns whether the command names each HTTP URL of workload, with any signature.
 bool names_stored_urls(const JobCommand& command, const pb::Workload& workload);
 
-// Returns whether both have the same versions of the same files, in any order. Each release orders
-// them in its own way.
-bool has_same_files(const pb::Manifest& left, const pb::Manifest& right);
+// Returns whether both have the same versions of the same files.
+bool has_same_files(const pb::Manifest& left, const pb::Manifest& right, bool compares_order);
+
+// Returns whether manifest's files are in the order of the first of input's locations that lists
+// each. All releases before 0.4.0 kept that order, but sorted one location's files differently.
+bool follows_location_order(const data::InputOptions& input, const pb::Manifest& manifest);
 
 // For a command that is not the job's own: returns kOtherJobUnfinished if the job's workers read
 // their own input, because nothing then shows that the command has the same.

@@ -70,8 +70,15 @@ Result<Settings> describe_requested_settings(const JobCommand& command, bool is_
         has_same_format(command.job, workload, new_workload)) {
       keep_setting("format");
     }
-    if (has_same_files(workload.manifest(), new_workload.manifest())) keep_setting("data");
-    if (has_same_files(workload.validation_manifest(), new_workload.validation_manifest())) {
+    const bool has_earlier_release_order =
+        workload.file_list_hash() == 0 &&
+        follows_location_order(command.job.input, workload.manifest());
+    if (has_same_files(workload.manifest(), new_workload.manifest(),
+                       /*compares_order=*/!has_earlier_release_order)) {
+      keep_setting("data");
+    }
+    if (has_same_files(workload.validation_manifest(), new_workload.validation_manifest(),
+                       /*compares_order=*/false)) {
       keep_setting("validation");
     }
     return settings;

@@ -1,6 +1,7 @@
 #include "submit/unmarked_job.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
 #include <fnmatch.h>
 #include <spdlog/spdlog.h>
 
@@ -164,17 +165,74 @@ bool has_own_output(const JobCommand& command, const pb::Manifest& manifest) {
          });
 }
 
-Result<bool> has_same_init_model(const RunOptions& run, const pb::JobSpec& spec,
-                                 bool is_own_output) {
+Result<bool> has_same_init_model(const RunOptions& run, const pb::JobSpec& spec) {
   if (!run.init_model_pattern.empty()) return false;
   if (run.init_model_directory.empty() || !has_warm_start(spec)) {
     return run.init_model_directory.empty() && !has_warm_start(spec);
   }
   const Result<pb::ModelMetadata> metadata = models::read_model_metadata(run.init_model_directory);
   // The job no longer needs a model that it has loaded.
-  if (metadata.status().code() == ErrorCode::kNotFound && is_own_output) return true;
+  if (metadata.status().code() == ErrorCode::kNotFound) {
+    spdlog::warn("--init-model: {}; the job continues {}", metadata.status().message(),
+                 spec.settings().at(models::kInitModelSetting));
+    return true;
+  }
   RETURN_IF_ERROR(name_option("--init-model", metadata.status()));
   return models::identify_model(*metadata) == spec.settings().at(models::kInitModelSetting);
+}
+
+bool has_default_label_column(const pb::InputSchema& schema) {
+  for (const char* candidate : {"label", "click", "clicked", "target", "rating"}) {
+    const auto is_candidate = [&](const auto& name) {
+      return absl::EqualsIgnoreCase(name, candidate);
+    };
+    if (is_candidate(schema.label_column())) return true;
+    if (std::ranges::any_of(schema.feature_columns(), is_candidate) ||
+        std::ranges::any_of(schema.ignored_columns(), is_candidate))
+      break;
+  }
+  return schema.label_column().empty();
+}
+
+// Release 0.1.0 inferred only the label column, and took column options only from binary input.
+bool omits_column_option(const pb::InputSchema& given_schema, const pb::Manifest& manifest) {
+  const auto is_binary_input = [](const pb::InputFile& file) {
+    return file.format() == pb::FORMAT_BINARY && !file.is_converted();
+  };
+  if (std::ranges::any_of(manifest.files(), is_binary_input)) return false;
+  const pb::InputSchema& schema = manifest.schema();
+  pb::InputSchema required_schema;
+  if (!has_default_label_column(schema)) required_schema.set_label_column(schema.label_column());
+  *required_schema.mutable_ignored_columns() = schema.ignored_columns();
+  *required_schema.mutable_numeric_columns() = schema.numeric_columns();
+  *required_schema.mutable_real_columns() = schema.real_columns();
+  return !data::check_same_options(required_schema, given_schema).ok();
+}
+
+// New files are ignored only in a location that the job's command may have had.
+Status check_no_location_is_added(const std::vector<std::string>& locations,
+                                  const std::set<std::string>& stored_identities,
+                                  const std::vector<std::string>& source_locations,
+                                  const pb::Manifest& manifest) {
+  for (const std::string& location : locations) {
+    const auto is_selected = [&](const std::string& source) {
+      return selects_file(location, source);
+    };
+    if (stored_identities.contains(identify_location(location)) ||
+        std::ranges::any_of(source_locations, is_selected)) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(const Files files, list_remaining_files(location));
+    const auto is_stored = [&](const pb::InputFile& file) {
+      return stored_identities.contains(identify_location(file.location()));
+    };
+    const auto has_rows = [&](const pb::InputFile& file) { return may_have_rows(file, manifest); };
+    if (std::ranges::none_of(files, is_stored) && std::ranges::any_of(files, has_rows)) {
+      return make_error(kOtherJobUnfinished, "--data {} selects none of the job's files",
+                        object_store::redact_location(location));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -189,9 +247,11 @@ Result<bool> match_unmarked_job(const JobCommand& command, const pb::JobSpec& sp
       add_sources_with_same_rows(listed_files, command.scratch_directory + "/comparison", workload);
   if (!status.ok()) return make_unverified_input_error(spec, status);
   const bool is_own_output = has_own_output(command, manifest);
-  ASSIGN_OR_RETURN(const bool is_same_model, has_same_init_model(command.run, spec, is_own_output));
+  ASSIGN_OR_RETURN(const bool is_same_model, has_same_init_model(command.run, spec));
   if (!is_same_model ||
-      !data::check_same_options(command.job.input.schema, manifest.schema()).ok()) {
+      !data::check_same_options(command.job.input.schema, manifest.schema()).ok() ||
+      omits_column_option(command.job.input.schema, manifest) ||
+      !follows_location_order(command.job.input, manifest)) {
     return false;
   }
 
@@ -200,6 +260,7 @@ Result<bool> match_unmarked_job(const JobCommand& command, const pb::JobSpec& sp
     listed_locations.insert(identify_location(file.location()));
   }
   std::set<std::string> stored_locations;
+  std::vector<std::string> source_locations;
   for (const pb::InputFile& file : manifest.files()) {
     const std::string source_location = find_source_location(file);
     if (source_location.empty()) {
@@ -207,6 +268,7 @@ Result<bool> match_unmarked_job(const JobCommand& command, const pb::JobSpec& sp
       return false;
     }
     stored_locations.insert(identify_location(source_location));
+    source_locations.push_back(source_location);
     const bool is_listed = listed_locations.contains(identify_location(source_location));
     if (is_listed && lacks_source(file)) {
       return make_error(kOtherJobUnfinished, "{} changed during the job",
@@ -220,6 +282,10 @@ Result<bool> match_unmarked_job(const JobCommand& command, const pb::JobSpec& sp
     }
   }
 
+  if (is_own_output && std::ssize(source_locations) == manifest.files_size()) {
+    RETURN_IF_ERROR(check_no_location_is_added(command.job.input.locations, stored_locations,
+                                               source_locations, manifest));
+  }
   if (is_own_output) return true;
   const auto new_file = std::ranges::find_if(listed_files, [&](const pb::InputFile& file) {
     return !stored_locations.contains(identify_location(file.location())) &&

@@ -62,6 +62,10 @@ def write_input(job_name, arguments):
         write_parquet(directory)
     elif job_name == "long-list":
         upgrade_jobs.write_long_list_input(directory)
+    elif job_name == "columns":
+        (directory / "rows.csv").write_text("label,converted,user,price\n" + "".join(
+            f"{index % 2},{index // 2 % 2},{index % 5},{1 + index % 3}\n"
+            for index in range(upgrade_jobs.TEXT_ROW_COUNT)))
     elif job_name == "lr":
         write_text(directory, has_values=True, row_count=2400)
     if "--init-model" in arguments:

@@ -179,6 +179,29 @@ def test_night_continues_the_model_that_is_published_after_its_last_listing(
     assert read_key_counts("s3://bucket/models/3") == dict.fromkeys([*earlier_days, 2, 3], 10)
 
 
+def test_other_order_of_the_locations_is_other_input(cluster, make_arguments, tmp_path):
+    directory = write_parts(tmp_path / "input", [10, 20], encode=bytes)
+    paths = [directory / "part-1", directory / "part-0"]
+    cluster.seal_job(*make_arguments(*paths))
+    for locations in (paths[::-1], [directory]):
+        assert cluster.run_submitter(*make_arguments(*locations)).wait_for_exit() == 6
+    cluster.run_submitter(*make_arguments(paths[0], directory)).wait_for_success()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/second-command-ends-attached-job.md")
+def test_other_output_does_not_take_the_job_of_an_exporting_submitter(storage, cluster, tmp_path):
+    arguments = ["--model", "integer", "--data", write_parts(tmp_path / "input", [10], bytes)]
+    storage.select_request_fault = barrier = RequestBarrier(
+        lambda request: request.command == "PUT" and "report" in request.path)
+    submitter = cluster.start_submitter(*arguments, "--output", "s3://bucket/out")
+    cluster.start_worker()
+    barrier.wait_for_request()
+    cluster.run_submitter(*arguments, "--output", tmp_path / "other")
+    barrier.release_requests()
+    assert submitter.wait_for_exit() == 0
+
+
 def test_first_night_finishes_with_an_output_outside_its_pattern(cluster, tmp_path):
     arguments = ["--model", "integer", "--data", write_parts(tmp_path / "input", [10]),
                  "--init-model", tmp_path / "models/*/model", "--output"]

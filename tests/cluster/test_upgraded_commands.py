@@ -115,6 +115,43 @@ def test_submit_ignores_a_new_file(extract_job, start_nodes, tmp_path):
     run_spotps(*command, "--output", "out")
 
 
+def test_train_refuses_an_added_location(extract_job, tmp_path):
+    job = extract_job("0.1.0", "text")
+    (tmp_path / "late").write_text("1 99999:1\n")
+    job.arguments += ["--data", tmp_path / "late"]
+    train = job.start_train()
+    assert train.wait_for_exit() == 6 and "late selects none" in train.read_log()
+
+
+@pytest.mark.parametrize("release", upgrade_jobs.RELEASES)
+def test_other_order_of_the_locations_is_not_given_the_job(extract_job, tmp_path, release):
+    job = extract_job(release, "text")
+    paths = [f"{upgrade_jobs.INPUT_DIRECTORY}/{name}"
+             for name in sorted(os.listdir(tmp_path / "input"))]
+    arguments = job.arguments
+    for locations, expected_status in [(paths[::-1], 6), (paths, 0)]:
+        job.arguments = ["--data", *locations, *arguments]
+        assert job.start_train().wait_for_exit() == expected_status
+
+
+@pytest.mark.parametrize("option", ["--label-column", "--ignore-columns", "--real-columns"])
+def test_command_without_a_column_option_is_not_given_the_job(extract_job, option):
+    job = extract_job("0.1.0", "columns")
+    arguments = job.arguments
+    index = arguments.index(option)
+    job.arguments = arguments[:index] + arguments[index + 2:]
+    assert job.start_train().wait_for_exit() == 6
+    job.arguments = arguments
+    job.start_train().wait_for_success()
+
+
+def test_submit_needs_no_init_model_that_the_job_has_loaded(extract_job, start_nodes, tmp_path):
+    job = extract_job("0.1.0", "lr")
+    shutil.rmtree(tmp_path / "initial")
+    run_spotps(*start_nodes(job), "--output", "out")
+    job.check_model()
+
+
 def test_sealed_job_finishes_without_its_input(extract_job, start_nodes, tmp_path):
     job = extract_job("0.1.0", "sealed")
     shutil.rmtree(tmp_path / "input")

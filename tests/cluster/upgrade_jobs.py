@@ -76,6 +76,8 @@ def describe_jobs(release):
                          "--staleness", 0]}
     elif release == "0.1.0":
         jobs["sealed"] = ["--model", "lr", *one_pass]
+        jobs["columns"] = [*jobs["text"], "--label-column", "converted", "--ignore-columns", "user",
+                           "--real-columns", "price"]
         jobs["explicit-rate"] = ["--model", "lr", *one_pass, "--learning-rate", 2]
         jobs["admission"] = ["--model", "lr", *data, "--unit-size", 100, "--epochs", 2,
                              "--admission-count", 3]
