@@ -8,6 +8,7 @@
 
 Another server was lost, and the hung one received replicas that it could never sync. Only busy workers' reports led to an eviction.
 
-**Fix:** while no worker is busy and a shard is under-replicated, a WAL write that has taken 5 s counts as such a report.
+**Fix:** while no worker is busy and a shard is under-replicated, a WAL or checkpoint write that has taken 10 s counts as such a report.
+The first fix watched only the WAL, and failed in 2 of 8 runs and in the tester's script: an idle server need not write to its WAL.
 
-**Cost:** none.
+**Cost:** protocol: an added field of a server's report.

@@ -362,10 +362,14 @@ Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCa
   for (const auto& [shard, kept] : evictions) {
     const auto target = layout.select_replacement(shard, kept);
     if (!target) continue;
+    const bool stops_job = std::ranges::any_of(
+        layout.get_pair(shard),
+        [&](protocol::ServerId server) { return capacities[server].stops_job; });
     // A share grows only while all replicas are synced, so it must not hold back an unsynced one.
-    const bool may_exceed_share = !protocol::is_fully_synced(map, map.shards(shard)) &&
-                                  capacities[*target].share > 0 && !layout.is_draining(*target) &&
-                                  layout.has_room(*target, shard);
+    const bool may_exceed_share =
+        (stops_job || !protocol::is_fully_synced(map, map.shards(shard))) &&
+        capacities[*target].share > 0 && !layout.is_draining(*target) &&
+        layout.has_room(*target, shard);
     if (layout.is_below_limit(*target, shard) || may_exceed_share) {
       layout.set_pair(shard, {kept, *target});
     }

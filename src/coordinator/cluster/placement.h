@@ -33,6 +33,8 @@ struct ServerCapacity {
   std::span<const protocol::ShardId> stalled_shards;
   // Positive. An even number of replicas, or of read preferences, is in proportion to it.
   double speed = 1;
+  // Its share is 0 and nothing commits, so its replicas may go wherever lost ones may.
+  bool stops_job = false;
 };
 
 // Places every shard on two live servers of different machines, with even replica counts, even

@@ -244,6 +244,8 @@ std::vector<ServerCapacity> ReplicaManager::list_capacities() const {
         is_on_full_disk(servers_.get_servers(), server)
             ? 0
             : count_fitting_replicas(resources, size, kMaxBalancedUtilization);
+    capacity.stops_job = shares_.is_evicted(server_id) &&
+                         shares_.get_time_without_commits() >= rpc::kReassignmentDeadline / 2;
     const auto& stalled_shards = server.report.stalled_shards();
     capacity.stalled_shards = std::span(stalled_shards.data(), stalled_shards.size());
   }
@@ -346,10 +348,14 @@ bool ReplicaManager::has_unreachable_source(protocol::ServerId server_id) const 
 void ReplicaManager::update_shares() {
   ServerFailureReports reports = workers_.collect_server_failure_reports();
   const std::vector<std::string> overload_reasons = list_overload_reasons();
+  // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
+  const bool awaits_sync_only = reports.busy_worker_count == 0 &&
+                                log_.get_pending_state().count_under_replicated_shards() > 0;
   std::vector<ServerObservation> observations;
   for (const ServerHealth& server : servers_.get_servers()) {
     const protocol::ServerId server_id = observations.size();
-    const base::Duration disk_stall = std::chrono::milliseconds(server.report.sync_stall_ms());
+    const base::Duration disk_stall = std::chrono::milliseconds(std::max(
+        server.report.sync_stall_ms(), awaits_sync_only ? server.report.checkpoint_stall_ms() : 0));
     const base::Duration delay = std::max({server.silence_duration, server.log_delay, disk_stall});
     const auto waiting_worker_count = reports.worker_counts_by_server[server_id];
     const bool is_late = 2 * waiting_worker_count > reports.busy_worker_count;
@@ -361,11 +367,8 @@ void ReplicaManager::update_shares() {
     // replace it.
     const bool is_serving =
         log_.is_job_running() && server.liveness == Liveness::kLive && !server.is_silence_shared;
-    // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
-    const bool is_blocking_sync = reports.busy_worker_count == 0 &&
-                                  server.liveness == Liveness::kLive &&
-                                  disk_stall >= rpc::kReassignmentDeadline / 2 &&
-                                  log_.get_pending_state().count_under_replicated_shards() > 0;
+    const bool is_blocking_sync = awaits_sync_only && server.liveness == Liveness::kLive &&
+                                  disk_stall >= rpc::kReassignmentDeadline;
     observations.push_back(
         {.is_lost = server.liveness == Liveness::kLost,
          .is_punctual = delay < rpc::kLateHeartbeatDelay,

@@ -57,6 +57,7 @@ std::vector<ShareController::Reduction> ShareController::update(
     const pb::ShardMap& map, std::span<const ServerObservation> observations,
     uint64_t committed_unit_count, base::TimePoint now) {
   const Interval interval = make_interval(map, observations, committed_unit_count, now);
+  if (interval.unit_count > 0) commit_time_ = now;
   const bool is_first_update = servers_.empty();
   record_disk_stalls(observations);
   std::vector<Reduction> reductions;

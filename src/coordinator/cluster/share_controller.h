@@ -46,6 +46,7 @@ class ShareController {
   // units_per_second is the job's rate so far, or 0.
   ShareController(uint64_t committed_unit_count, double units_per_second, base::TimePoint now)
       : update_time_(now),
+        commit_time_(now),
         committed_unit_count_(committed_unit_count),
         normal_rate_(units_per_second),
         normal_rate_weight_(units_per_second > 0 ? 1 : 0) {}
@@ -58,6 +59,8 @@ class ShareController {
 
   // Returns what waits for single servers have recently cost the job.
   base::Duration get_lost_time() const;
+
+  base::Duration get_time_without_commits() const { return update_time_ - commit_time_; }
 
   // Returns whether most machines have recently been unpunctual, which suggests a fault of this
   // one.
@@ -126,6 +129,7 @@ class ShareController {
   std::vector<Server> servers_;
   bool are_most_irregular_ = false;
   base::TimePoint update_time_;
+  base::TimePoint commit_time_;  // Of the last update that saw a new commit.
   uint64_t committed_unit_count_;
   double normal_rate_;            // Units per second, while no server costs the job time.
   double normal_rate_weight_;     // The total weight of the samples in normal_rate_, in [0, 1].

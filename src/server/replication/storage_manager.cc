@@ -167,6 +167,11 @@ uint64_t StorageManager::compute_staging_budget(uint64_t staged_bytes) const {
 }
 
 void StorageManager::fill_report(pb::ServerReport& report) const {
+  base::Duration checkpoint_stall{};
+  for (const auto& [shard, write] : checkpoint_writes_) {
+    checkpoint_stall = std::max(checkpoint_stall, context_.now() - write.progress_time);
+  }
+  report.set_checkpoint_stall_ms(checkpoint_stall / std::chrono::milliseconds(1));
   const MemoryBudget& memory = replicas_.get_memory();
   if (!free_disk_bytes_ || !memory.has_measurement()) return;
   pb::ServerResources& resources = *report.mutable_resources() = replicas_.measure_replica_size();
@@ -374,6 +379,7 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   wal_due_shards_.erase(shard);
   checkpoint_times_[shard] = context_.now();
   CheckpointWrite& write = checkpoint_writes_[shard];
+  write.progress_time = context_.now();
   write.position = replica->get_applied_position();
   write.file_position = replicas_.get_log().get_file_position(write.position);
   write.scan = std::make_unique<ShardScan>(context_, replica->get_executor());
@@ -394,6 +400,7 @@ void StorageManager::read_next_chunk(CheckpointWrite& write) {
     finish_operation(write.replica->get_shard());
     return;
   }
+  write.progress_time = context_.now();
   write.scan->read_chunk(
       [this, &write](const ShardScan::Chunk& chunk) { write_chunk(write, chunk); });
 }

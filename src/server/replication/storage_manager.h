@@ -54,6 +54,7 @@ class StorageManager {
     protocol::LogPosition file_position;
     std::unique_ptr<ShardScan> scan;
     RecordWriter writer;
+    base::TimePoint progress_time;
   };
 
   void open_files();

@@ -139,6 +139,21 @@ TEST(PlacementTest, ServersThatHeldAllReplicasTakeThemBackFromALostNewServer) {
   }
 }
 
+TEST(PlacementTest, AnEvictionUsesTheRoomToGrowOnlyIfTheJobHasStopped) {
+  TestMap test(3, 1, 12);
+  for (ServerCapacity& capacity : test.capacities) {
+    capacity = {.max_replica_count = 12, .max_balanced_replica_count = 10};
+  }
+  test.capacities[2].share = 0;
+  test.apply(plan_replacements(test.map, test.capacities).change);
+  test.sync_all_replicas();
+  EXPECT_EQ(test.count_replicas()[2], 4);
+
+  test.capacities[2].stops_job = true;
+  test.apply(plan_replacements(test.map, test.capacities).change);
+  EXPECT_EQ(test.count_replicas()[2], 0);
+}
+
 TEST(PlacementTest, ALostServersReplicasSpreadOverTheOthers) {
   TestMap test(24, 1, 384);
   test.capacities[23].availability = Availability::kLost;
