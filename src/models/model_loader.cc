@@ -37,6 +37,18 @@ class WorkerLoader {
   std::jthread thread_;  // Its destruction also interrupts the reads of loader_.
 };
 
+void scale_accumulators(float scale, const pb::TableSpec& table, std::byte* state) {
+  for (const pb::ColumnGroup& group : table.column_groups()) {
+    const uint32_t state_count = protocol::count_state_values(table.optimizer(), group);
+    if (state_count == 0) return;
+    // A built-in model's group has one accumulator, which must stay finite.
+    const auto accumulator = table::load_unaligned<float>(state);
+    const float scaled = std::min(accumulator * scale, std::max(accumulator, 1e36F));
+    std::memcpy(state, &scaled, sizeof(scaled));
+    state += state_count * sizeof(float);
+  }
+}
+
 }  // namespace
 
 Result<TableId> find_continued_table(const pb::JobSpec& spec, const pb::TableSpec& previous_table) {
@@ -94,6 +106,10 @@ Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) co
       std::byte* const row = rows.data() + row_index * layout.row_bytes;
       protocol::convert_row_for_next_run(previous_layout, &records[offset + table::kKeyBytes],
                                          layout, row);
+      if (spec_.init_accumulator_scale() > 0) {
+        scale_accumulators(spec_.init_accumulator_scale(), spec_.tables(table),
+                           row + layout.state_offset);
+      }
       if (spec_.init_model_scale() > 0) {
         scale_prediction(spec_.init_model_scale(), {row, layout.dimension * sizeof(float)});
       }

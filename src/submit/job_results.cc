@@ -104,6 +104,9 @@ class ResultWriter {
     if (workload_.training().cooldown_row_count() > 0) {  // A job on drifting input has none.
       (*metadata.mutable_job_settings())[kStationaryRatesSetting] = "true";
     }
+    if (const float ratio = workload_.training().uncapped_scale_ratio(); ratio > 0) {
+      (*metadata.mutable_job_settings())[kUncappedScaleRatioSetting] = fmt::to_string(ratio);
+    }
     // The conversion of the job has replaced them, so a warm start must not inherit them.
     if (!spec.legacy_tables().empty())
       remove_legacy_rate_settings(*metadata.mutable_job_settings());

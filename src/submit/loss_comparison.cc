@@ -29,6 +29,7 @@ void LossAccumulator::add_example(float prediction, float label, float weight,
   const double shifted_label = label - label_offset_;
   const double squared_label = shifted_label * shifted_label;
   weight_sum_ += weight;
+  max_weight_ = std::max<double>(max_weight_, weight);
   loss_sum_ += weight * loss;
   initial_loss_sum_ += weight * initial_loss;
   label_sum_ += weight * shifted_label;
@@ -102,11 +103,15 @@ LossComparison LossAccumulator::compare_with_initial_model(double lost_share) co
   const double effective_row_count = weight_sum_ * weight_sum_ / squared_weight_sum;
   double stddev = std::sqrt(std::max(squared_deviation_sum, 0.0) / squared_weight_sum);
   if (is_squared_loss) stddev = std::min(stddev, kMaxSquaredErrorStddev * constant_loss);
+  // The constant is fitted to a row that has most of the weight, which hides that row's noise.
+  const double excess_share = max_weight_ / weight_sum_ - 1 / static_cast<double>(row_count_);
   // For normal errors, the log-likelihood is -ln(mean squared error) / 2 per degree of freedom.
   const double min_difference =
-      is_squared_loss ? constant_loss * std::expm1(2 * kMinLogLikelihoodRatio /
-                                                   std::max(effective_row_count - 1, 1.0))
-                      : kMinLogLikelihoodRatio * compute_click_dispersion() / weight_sum_;
+      is_squared_loss
+          ? constant_loss *
+                std::expm1(2 * kMinLogLikelihoodRatio / std::max(effective_row_count - 1, 1.0))
+          : kMinLogLikelihoodRatio *
+                std::max(compute_click_dispersion() / weight_sum_, excess_share * excess_share);
   double margin =
       std::max(kStandardErrorCount * stddev / std::sqrt(effective_row_count), min_difference);
   // Real labels that are all equal give no scale for the error, and a few clicks alone do not show

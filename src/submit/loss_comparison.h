@@ -44,6 +44,7 @@ class LossAccumulator {
   uint64_t row_count_ = 0;
   double label_offset_ = 0;  // Subtracted from real labels, against cancellation.
   double weight_sum_ = 0;
+  double max_weight_ = 0;
   double loss_sum_ = 0;
   double initial_loss_sum_ = 0;
   double label_sum_ = 0;

@@ -132,18 +132,34 @@ def test_fm_trains_if_a_few_rows_have_all_the_weight(tmp_path):
     assert predictions[sites % 2 == 1].mean() > predictions[sites % 2 == 0].mean()
 
 
-@pytest.mark.parametrize("earlier_fraction", [0.11, pytest.param(0.3, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="journal/bugs/weight-scale-jumps-between-nights.md"))])
-def test_warm_start_tolerates_a_smaller_share_of_heavy_rows(tmp_path, earlier_fraction):
-    def draw_rows(seed, heavy_fraction):
-        scores = np.random.default_rng(0).normal(size=2050)
-        generator = np.random.default_rng(seed)
-        sites, ads = generator.integers(50, size=60_000), 50 + generator.zipf(1.3, 60_000) % 2000
-        labels = generator.random(60_000) < compute_sigmoid(scores[sites] + 0.7 * scores[ads] - 2)
-        return {"label": labels.astype(int), "site": sites, "ad": ads,
-                "w": np.where(generator.random(60_000) < heavy_fraction, 1000, 1)}
+def draw_rows(seed, heavy_fraction):
+    scores = np.random.default_rng(0).normal(size=2050)
+    generator = np.random.default_rng(seed)
+    sites, ads = generator.integers(50, size=60_000), 50 + generator.zipf(1.3, 60_000) % 2000
+    labels = generator.random(60_000) < compute_sigmoid(scores[sites] + 0.7 * scores[ads] - 2)
+    return {"label": labels.astype(int), "site": sites, "ad": ads,
+            "w": np.where(generator.random(60_000) < heavy_fraction, 1000, 1)}
 
+
+@pytest.mark.parametrize("label", [0, 1])
+@pytest.mark.parametrize("outlier_input", ["data", "validation"])
+def test_one_huge_weight_does_not_ruin_or_reject_the_model(tmp_path, outlier_input, label):
+    def compute_loss(weight):
+        inputs = {"data": draw_rows(1, 0)} | {outlier_input: draw_rows(2, 0)}
+        inputs[outlier_input]["w"][59_000] = weight
+        inputs[outlier_input]["label"][59_000] = label
+        job = FinishedJob(tmp_path / f"out-{weight}", "--weight-column", "w",
+                          *(f"--{name}={write_csv(tmp_path / f'{name}.csv', rows)}"
+                            for name, rows in inputs.items()))
+        rows = draw_rows(9, 0)
+        predictions = job.predict_rows(write_csv(tmp_path / "held-out.csv", rows))
+        return compute_log_loss(predictions, rows["label"])
+
+    assert compute_loss(1_000_000) < 1.005 * compute_loss(1)
+
+
+@pytest.mark.parametrize("earlier_fraction", [0.11, 0.3, 1])
+def test_warm_start_tolerates_a_smaller_share_of_heavy_rows(tmp_path, earlier_fraction):
     def compute_loss(first_fraction):
         first_job = FinishedJob(
             tmp_path / f"first-{first_fraction}", "--weight-column", "w",

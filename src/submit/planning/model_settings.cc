@@ -54,6 +54,9 @@ Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& option
   if (!model.tables().empty()) {
     options.initial_model = {model.tables(0).spec(), model.example_count(), model.shard_count()};
     options.initial_model->has_stationary_rates = settings.contains(kStationaryRatesSetting);
+    if (float ratio = 0; parse_setting(settings[kUncappedScaleRatioSetting], ratio) && ratio > 1) {
+      options.initial_model->uncapped_scale_ratio = ratio;
+    }
   }
   Status status;
   std::string description;

@@ -19,6 +19,7 @@ struct InitialModel {
   uint32_t shard_count = 0;
   std::string location;
   bool has_stationary_rates = false;
+  float uncapped_scale_ratio = 1;  // As in TrainingSettings.
 };
 
 // What the user asks for. An unset option is chosen from the model, the input and the fleet.

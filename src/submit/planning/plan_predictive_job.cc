@@ -85,6 +85,17 @@ void add_initial_rows(const InitialModel& model, const pb::Workload& workload,
   }
 }
 
+// The cap on the row weights changes the scale of all gradients, which the inherited accumulators
+// must follow.
+void plan_accumulator_scale(const InitialModel& model, const pb::Workload& workload,
+                            SampledRows& sample, pb::JobSpec& spec) {
+  const float ratio =
+      std::max(workload.training().uncapped_scale_ratio(), 1.0F) / model.uncapped_scale_ratio;
+  if (ratio == 1) return;
+  spec.set_init_accumulator_scale(ratio * ratio);
+  for (float& accumulator : sample.initial_rows.accumulators) accumulator *= ratio * ratio;
+}
+
 }  // namespace
 
 Status plan_predictive_job(const JobOptions& options, const std::string& scratch_directory,
@@ -107,6 +118,7 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   }
   ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
+  sample.examples.weights = limit_weight_shares(sample);
   plan_small_values(options, sample, workload);
   std::vector<float> key_scales;
   models::normalize_examples(workload.training(), sample.examples, key_scales);
@@ -125,6 +137,7 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   } else if (has_one_epoch) {
     merge_singleton_keys(sample);
   }
+  if (options.initial_model) plan_accumulator_scale(*options.initial_model, workload, sample, spec);
   std::future<double> coupling =
       std::async(std::launch::async, measure_feature_coupling, std::cref(sample));
   const Hyperparameters parameters = search_hyperparameters(search_options, workload, sample);

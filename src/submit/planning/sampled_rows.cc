@@ -69,20 +69,22 @@ float measure_value_scale(const SampledRows& sample) {
   return std::isnormal(scale * scale) ? scale : 1;
 }
 
-// Returns the divisor with which squared gradients add up to the curvature, as they do without
-// weights. A few rows must not set it, so the weights are capped at the geometric mean of their
-// highest fifth, separately for the labels on each side of their mean. A quantile would jump
-// between similar inputs, whose warm starts share their accumulators.
-double measure_weight_scale(const SampledRows& sample, double mean_label) {
+// Returns row_weights, capped at the geometric mean of their highest fifth, separately for
+// the labels on each side of their mean. A quantile would jump between similar inputs.
+std::vector<float> cap_weights(std::span<const float> labels, std::span<const float> row_weights) {
   constexpr size_t kCappedDivisor = 5;
-  const models::UnitExamples& examples = sample.examples;
-  if (examples.weights.empty()) return 1;
+  double label_sum = 0;
+  double label_count = 0;
+  for (size_t row = 0; row < labels.size(); ++row) {
+    if (row_weights[row] == 0) continue;
+    label_sum += labels[row];
+    ++label_count;
+  }
+  const double mean_label = label_sum / std::max(label_count, 1.0);
   std::array<std::vector<float>, 2> side_weights;
-  float max_weight = 0;
-  for (size_t row = 0; row < sample.input_row_count; ++row) {
-    const float weight = examples.weights[row];
-    max_weight = std::max(max_weight, weight);
-    if (weight > 0) side_weights[examples.labels[row] > mean_label].push_back(weight);
+  for (size_t row = 0; row < labels.size(); ++row) {
+    const float weight = row_weights[row];
+    if (weight > 0) side_weights[labels[row] > mean_label].push_back(weight);
   }
   std::array<float, 2> max_weights = {};
   for (size_t side = 0; side < side_weights.size(); ++side) {
@@ -95,23 +97,53 @@ double measure_weight_scale(const SampledRows& sample, double mean_label) {
         [&](double sum, double weight) { return sum + std::log(weight / *quantile); });
     max_weights[side] = *quantile * std::exp(log_sum / (weights.end() - quantile));
   }
-  const auto sum_rows = [&](auto get_term) {
-    double sum = 0;
-    for (size_t row = 0; row < sample.input_row_count; ++row) {
-      const double label = examples.labels[row];
-      const double weight = std::min(examples.weights[row], max_weights[label > mean_label]);
-      sum += weight * get_term(weight, label);
-    }
-    return sum;
-  };
-  const double mean = sum_rows([](double, double label) { return label; }) /
-                      sum_rows([](double, double) { return 1; });
-  const double scale =
-      sum_rows([&](double weight, double label) { return weight * std::pow(label - mean, 2); }) /
-      sum_rows([&](double, double label) { return std::pow(label - mean, 2); });
+  std::vector<float> capped_weights(labels.size());
+  for (size_t row = 0; row < capped_weights.size(); ++row) {
+    capped_weights[row] = std::min(row_weights[row], max_weights[labels[row] > mean_label]);
+  }
+  return capped_weights;
+}
+
+// Sets weight_scale to the divisor with which squared gradients add up to the curvature, as they do
+// without weights. A few rows must not set it, so it is that of the capped weights. Also sets
+// uncapped_scale_ratio.
+void measure_weight_scale(const SampledRows& sample, pb::TrainingSettings& training) {
   // The updates of a row with a higher scaled weight can overflow.
   constexpr double kMaxScaledWeight = 1e9;
-  return std::max(scale, max_weight / kMaxScaledWeight);
+  constexpr size_t kGroupRowCount = 512;  // Stands for the rows of one key.
+  const models::UnitExamples& examples = sample.examples;
+  training.set_weight_scale(1);
+  if (examples.weights.empty() || sample.input_row_count == 0) return;
+  const auto uncapped_weights = std::span(examples.weights).first(sample.input_row_count);
+  const std::vector<float> capped_weights =
+      cap_weights(std::span(examples.labels).first(sample.input_row_count), uncapped_weights);
+  const double mean =
+      std::inner_product(capped_weights.begin(), capped_weights.end(), examples.labels.begin(), 0.0,
+                         std::plus(), std::multiplies<double>()) /
+      std::accumulate(capped_weights.begin(), capped_weights.end(), 0.0);
+  const auto compute_scale = [&](std::span<const float> weights, size_t first_row, size_t stride) {
+    double squared_gradient_sum = 0;
+    double curvature = 0;
+    for (size_t row = first_row; row < weights.size(); row += stride) {
+      const double term = weights[row] * std::pow(examples.labels[row] - mean, 2);
+      squared_gradient_sum += weights[row] * term;
+      curvature += term;
+    }
+    return squared_gradient_sum / curvature;
+  };
+  // It only divides the weights, so it may be subnormal like them.
+  const auto scale = static_cast<float>(std::max(
+      compute_scale(capped_weights, 0, 1), std::ranges::max(uncapped_weights) / kMaxScaledWeight));
+  if (scale > 0 && std::isfinite(scale)) training.set_weight_scale(scale);
+
+  const size_t group_count = std::max<size_t>(sample.input_row_count / kGroupRowCount, 1);
+  double log_ratio_sum = 0;
+  for (size_t group = 0; group < group_count; ++group) {
+    const double ratio = compute_scale(uncapped_weights, group, group_count) /
+                         compute_scale(capped_weights, group, group_count);
+    if (ratio > 1) log_ratio_sum += std::log(std::min(ratio, kMaxScaledWeight));
+  }
+  if (log_ratio_sum > 0) training.set_uncapped_scale_ratio(std::exp(log_ratio_sum / group_count));
 }
 
 }  // namespace
@@ -184,12 +216,32 @@ void merge_singleton_keys(SampledRows& sample) {
   sample.merged_key_count = kMergedKeyCount;
 }
 
+std::vector<float> limit_weight_shares(const SampledRows& sample) {
+  constexpr double kMaxShare = 1.0 / 256;
+  std::vector<float> weights = sample.examples.weights;
+  if (weights.empty()) return weights;
+  const auto limit_rows = [&](size_t begin, size_t end) {
+    const auto labels = std::span(sample.examples.labels).subspan(begin, end - begin);
+    const auto row_weights = std::span(weights).subspan(begin, end - begin);
+    const std::vector<float> capped_weights = cap_weights(labels, row_weights);
+    const double max_weight =
+        kMaxShare * std::accumulate(capped_weights.begin(), capped_weights.end(), 0.0);
+    for (size_t row = 0; row < labels.size(); ++row) {
+      row_weights[row] = std::clamp<double>(max_weight, capped_weights[row], row_weights[row]);
+    }
+  };
+  limit_rows(0, sample.input_row_count);
+  limit_rows(sample.input_row_count, weights.size());
+  return weights;
+}
+
 pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type) {
   const models::UnitExamples& examples = sample.examples;
+  const std::vector<float> weights = limit_weight_shares(sample);
   const auto sum_rows = [&](auto get_term) {
     double sum = 0;
     for (size_t row = 0; row < sample.input_row_count; ++row) {
-      sum += examples.get_weight(row) * static_cast<double>(get_term(row));
+      sum += (weights.empty() ? 1 : weights[row]) * static_cast<double>(get_term(row));
     }
     return sum;
   };
@@ -213,9 +265,7 @@ pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType lab
     const auto stddev = static_cast<float>(std::sqrt(divide(square_sum, weight_sum)));
     training.set_label_stddev(std::isnormal(stddev) ? stddev : 1);
   }
-  // It only divides the weights, so it may be subnormal like them.
-  const auto weight_scale = static_cast<float>(measure_weight_scale(sample, mean));
-  training.set_weight_scale(weight_scale > 0 && std::isfinite(weight_scale) ? weight_scale : 1);
+  measure_weight_scale(sample, training);
   training.set_value_scale(measure_value_scale(sample));
   return training;
 }

@@ -42,6 +42,10 @@ bool is_grouped_by_label(const SampledRows& sample);
 // keys. That shrinks a model of the sample about threefold. Requires the intercept.
 void merge_singleton_keys(SampledRows& sample);
 
+// Returns the sample's row weights, lowered so that no few rows decide its mean label or the
+// search.
+std::vector<float> limit_weight_shares(const SampledRows& sample);
+
 // Returns the fields that describe the input: the mean label and the scales.
 pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type);
 
