@@ -244,8 +244,8 @@ std::vector<ServerCapacity> ReplicaManager::list_capacities() const {
         is_on_full_disk(servers_.get_servers(), server)
             ? 0
             : count_fitting_replicas(resources, size, kMaxBalancedUtilization);
-    capacity.stops_job = shares_.is_evicted(server_id) &&
-                         shares_.get_time_without_commits() >= rpc::kReassignmentDeadline / 2;
+    capacity.stops_job =
+        shares_.is_evicted(server_id) && shares_.get_time_without_commits() >= rpc::kNodeTimeout;
     const auto& stalled_shards = server.report.stalled_shards();
     capacity.stalled_shards = std::span(stalled_shards.data(), stalled_shards.size());
   }
