@@ -15,4 +15,7 @@ happened and two machines had been replaced, in which case the job must continue
 for one unit, and only one can stay. Storing the position on a server before each acknowledgement would add a sync to every
 commit, and would not help if the servers' disks are absent too.
 
+Waiting for an operator beside two empty directories would remove this case, but a coordinator may restart on any disk, and the job
+must continue once all three run. Release 0.3.0 does, and `test_two_empty_disks_do_not_bootstrap_a_second_cluster` requires it.
+
 **Cost:** none.

@@ -553,6 +553,7 @@ Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberRepo
   RETURN_IF_ERROR(inspect_own_log(own_report));
   reports[options_.address] = own_report;
   reports[options_.address].set_seed_term(service_->get_seed_term());
+  restore_lineages(reports);
   return reports;
 }
 

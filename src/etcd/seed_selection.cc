@@ -53,6 +53,28 @@ std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::Lo
   return {seed_term, log.legacy_log_end().term(), log.legacy_log_end().index(), 0};
 }
 
+void restore_lineages(MemberReports& reports) {
+  for (auto& [address, report] : reports) {
+    const pb::LogSummary& copy = report.log();
+    if (!copy.work().is_upgraded() || !copy.records().lineage().empty()) continue;
+    const pb::LogSummary* source = nullptr;
+    for (const auto& [other_address, other_report] : reports) {
+      const pb::LogSummary& log = other_report.log();
+      if (!log.records().lineage().empty() &&
+          log.records().cluster_id() == copy.records().cluster_id() &&
+          log.records().seed_term() < copy.records().seed_term() &&
+          log.write_count() <= copy.write_count() &&
+          (source == nullptr || get_log_position(log) > get_log_position(*source))) {
+        source = &log;
+      }
+    }
+    if (source == nullptr) continue;
+    pb::MembershipRecords& records = *report.mutable_log()->mutable_records();
+    *records.mutable_lineage() = source->records().lineage();
+    *records.mutable_branches() = source->records().branches();
+  }
+}
+
 bool outranks_branch(const pb::LogSummary& returning, const pb::LogSummary& log) {
   const pb::HistoryBranch* branch = find_provisional_branch(log.records(), returning.records());
   if (branch == nullptr || !can_withdraw_branch(*branch, log.work()) ||

@@ -15,6 +15,10 @@ using MemberReports = std::map<std::string, pb::MemberReport>;
 // Orders the logs of one history: each includes the acknowledged writes of those below it.
 std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::LogSummary& log);
 
+// Release 0.3.0 copies an upgraded log into a new seed before it refuses the format, and omits its
+// lineage and branches. Gives each such copy those of the freshest log that it can have replaced.
+void restore_lineages(MemberReports& reports);
+
 // Returns whether the provisional branch of `log` lacks batches of a job that `returning` has, and
 // can still be withdrawn.
 bool outranks_branch(const pb::LogSummary& returning, const pb::LogSummary& log);

@@ -1,6 +1,7 @@
 // A library for LD_PRELOAD that resolves the name "ADDRESS.test" to the IP address ADDRESS, without
 // a query. While $DNS_FAULT_DIRECTORY has a file of that name, the lookup blocks. In programs
 // other than etcd, it takes $DNS_DELAY_MS, and $DNS_FIRST_ADDRESS precedes ADDRESS.
+// In etcd, it takes $DNS_ETCD_DELAY_MS.
 // Connections to $REDIRECTED_ADDRESS, an IPv4 HOST:PORT, go to PORT + 100.
 
 #include <arpa/inet.h>
@@ -27,10 +28,12 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
   constexpr useconds_t kPollIntervalMicroseconds = 10'000;
   while (exists(directory / host)) usleep(kPollIntervalMicroseconds);
   const int error = resolve(host.stem().c_str(), service, hints, results);
-  if (error != 0 || std::string_view(program_invocation_short_name) == "etcd") return error;
-  if (const char* delay_ms = std::getenv("DNS_DELAY_MS")) {
+  if (error != 0) return error;
+  const bool is_etcd = std::string_view(program_invocation_short_name) == "etcd";
+  if (const char* delay_ms = std::getenv(is_etcd ? "DNS_ETCD_DELAY_MS" : "DNS_DELAY_MS")) {
     std::this_thread::sleep_for(std::chrono::milliseconds(std::stoi(delay_ms)));
   }
+  if (is_etcd) return 0;
   const char* first_address = std::getenv("DNS_FIRST_ADDRESS");
   addrinfo* first = nullptr;
   if (first_address != nullptr && resolve(first_address, service, hints, &first) == 0) {

@@ -189,7 +189,6 @@ def test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled(cluster):
     cluster.run_integer_job("second")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job waits for the later disks")
 def test_restore_with_older_server_disks_pauses_the_job(start_spotps, tmp_path):
     def start_with_timeout(command, *arguments, **options):
         return start_spotps(command, *arguments,
@@ -203,7 +202,7 @@ def test_restore_with_older_server_disks_pauses_the_job(start_spotps, tmp_path):
             cluster.start_server(index)
 
     def restore_directory(directory, backup_directory):
-        shutil.rmtree(directory)
+        directory.rename(f"{directory}.latest")
         backup_directory.rename(directory)
 
     cluster = StandingCluster(start_with_timeout, tmp_path)
@@ -218,3 +217,13 @@ def test_restore_with_older_server_disks_pauses_the_job(start_spotps, tmp_path):
     cluster.wait_for_status()
     wait_until(lambda: cluster.wait_for_status()["phase"] == "paused", "the pause",
                timeout_seconds=20)
+
+    def restore_latest_directory(directory, _):
+        shutil.rmtree(directory)
+        shutil.move(f"{directory}.latest", directory)
+
+    unit_count = cluster.wait_for_status()["committed_unit_count"]
+    restart_servers(restore_latest_directory)
+    cluster.wait_for_status(lambda status: status["phase"] == "running")
+    cluster.start_command("worker")
+    cluster.wait_for_status(lambda status: status["committed_unit_count"] > unit_count)

@@ -11,7 +11,7 @@ import pytest
 
 from coordinator_faults import DelayingProxy, LISTEN_PORT_OFFSET, find_database, flip_bit, \
     read_values
-from coordinator_group import CoordinatorGroup, offset_address, run_etcdctl
+from coordinator_group import SEED_KEY, CoordinatorGroup, offset_address, run_etcdctl
 from harness import (allocate_loopback_host, get_status, is_running, pause_processes, run_spotps,
                      wait_until)
 from integer_job import make_job_arguments
@@ -292,3 +292,19 @@ def test_keys_of_a_nested_prefix_are_ignored(start_process, start_spotps, tmp_pa
                        or not coordinator.is_running())
             assert f"active in term {term}" in coordinator.read_log()
             coordinator.kill()
+
+
+def test_upgraded_log_that_an_earlier_release_has_copied_does_not_diverge(group):
+    start_and_write(group)
+    wait_until(lambda: get_status(group.address_list), "the first term")
+    group.write_keys(2)
+    group.kill(2)
+    # The seed record as release 0.3.0 writes it before it refuses the log.
+    seed_record = f"{group.get_cluster_id(0)} 1"
+    wait_until(lambda: group.run_etcdctl(0, "put", SEED_KEY, seed_record))
+    group.write_keys(0)
+    group.kill(0, 1)
+    group.start(0, 1, 2)
+    wait_until(lambda: get_status(group.address_list, "--timeout-seconds", 2),
+               "an active coordinator", timeout_seconds=60)
+    group.check_keys()

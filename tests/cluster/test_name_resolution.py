@@ -1,5 +1,7 @@
 """A DNS query without an answer delays only the connections to its own name."""
 
+import pytest
+
 from harness import SPOTPS_BINARY, allocate_loopback_host, get_status, run_spotps, wait_until
 from integer_job import make_integer_arguments
 
@@ -44,3 +46,28 @@ def test_failover_while_the_dead_coordinators_name_gets_no_answer(start_process,
     coordinators[status["active_coordinator"]].kill()
     status = wait_for_units(status["committed_unit_count"] + 100, timeout_seconds=30)
     assert [server["state"] for server in status["servers"]] == ["live", "live"]
+
+
+@pytest.mark.xfail(strict=False, reason="etcd's timeout for a peer includes the lookup")
+def test_coordinator_rejoins_although_every_lookup_is_slow(start_spotps, tmp_path, monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(SPOTPS_BINARY.parent / "libdns_faults.so"))
+    monkeypatch.setenv("DNS_FAULT_DIRECTORY", str(tmp_path))
+    credentials = tmp_path / "credentials"
+    run_spotps("init", "--output", credentials)
+    addresses = [f"{allocate_loopback_host()}.test:7001" for _ in range(3)]
+
+    def start_coordinator(address):
+        return start_spotps("coordinator", "--coordinators", ",".join(addresses), "--listen",
+                            address, "--credentials", credentials / "coordinator",
+                            "--data-directory", tmp_path / address.partition(".test")[0])
+
+    def is_member_ready(address):
+        return run_spotps("ready", "--coordinators", ",".join(addresses), "--etcd-member", address,
+                          "--credentials", credentials / "operator", check=False).returncode == 0
+
+    coordinators = list(map(start_coordinator, addresses))
+    wait_until(lambda: all(map(is_member_ready, addresses)), "three voters")
+    coordinators[2].kill()
+    monkeypatch.setenv("DNS_ETCD_DELAY_MS", "2500")
+    start_coordinator(addresses[2])
+    wait_until(lambda: is_member_ready(addresses[2]), "the member rejoins", timeout_seconds=25)

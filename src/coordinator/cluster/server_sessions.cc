@@ -10,6 +10,9 @@
 namespace spotps::coordinator {
 namespace {
 
+constexpr std::string_view kOutdatedDisksReason =
+    "the servers' disks are older than the log in etcd";
+
 Status make_duplicate_name_error(ErrorCode code, const std::string& name,
                                  const std::string& address) {
   return make_error(code, "another server named {} has started at {}; server names must be unique",
@@ -107,6 +110,7 @@ void ServerSessions::handle_durable_state() {
     release_servers();
   } else if (state.get_created_index() != created_index_) {
     created_index_ = state.get_created_index();
+    initial_unit_count_ = state.get_committed_unit_count();
     monitor_.start_monitoring(state, std::exchange(searching_nonces_, {}));
     // A server that has yet to learn of the last job's end follows the log, and then reconnects.
     for (auto& [connection, session] : sessions_) {
@@ -132,6 +136,8 @@ void ServerSessions::tick() {
   });
   admit_waiting_servers();
   rename_idle_namesakes();
+  pause_for_outdated_disks();
+  resume_with_latest_disks();
   std::map<uint64_t, uint32_t> server_counts;  // By file system ID.
   for (const auto& [connection, session] : sessions_) {
     if (session.hello.file_system_id() != 0) ++server_counts[session.hello.file_system_id()];
@@ -282,6 +288,59 @@ void ServerSessions::pause_for_unknown_job(const pb::ServerHello& hello) {
         "this new job discards that one",
         hello.name(), job_id));
   }
+}
+
+// Returns a shard whose holders all run with files of the job, and lack commits of that shard.
+std::optional<protocol::ShardId> ServerSessions::find_outdated_shard() const {
+  const pb::ShardMap& map = get_pending_map();
+  std::map<protocol::ShardId, size_t> outdated_counts;
+  for (const auto& [connection, session] : sessions_) {
+    if (!session.server_id ||
+        std::ranges::count(session.hello.stored_job_ids(), session.job_id) == 0) {
+      continue;
+    }
+    const pb::ServerReport& report = get_servers()[*session.server_id].report;
+    if (!report.resources().exhausted_resource().empty()) continue;
+    for (const protocol::ShardId shard : report.stalled_shards()) {
+      if (std::cmp_greater_equal(shard, map.shards_size())) continue;
+      const auto* replica = protocol::find_replica(map.shards(shard), *session.server_id);
+      if (replica != nullptr && !replica->synced() &&
+          ++outdated_counts[shard] == protocol::list_holders(map.shards(shard)).size()) {
+        return shard;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+// A restore stops every process, so a commit under this coordinator excludes one.
+void ServerSessions::pause_for_outdated_disks() {
+  const protocol::JobState& state = log_.get_pending_state();
+  const bool may_be_restored = log_.is_job_open() && state.get_phase() != pb::PHASE_PAUSED &&
+                               state.get_committed_unit_count() == initial_unit_count_;
+  const auto shard = may_be_restored ? find_outdated_shard() : std::nullopt;
+  if (!shard) return outdated_time_.reset();
+  if (!outdated_time_) outdated_time_ = context_.get_running_time();
+  if (context_.get_time_since(*outdated_time_) < context_.options.scheduler.outage_timeout) return;
+  log_.pause_job(
+      fmt::format("{}: no replica of shard {} has all commits. The job continues when a server of "
+                  "each such shard starts on its latest disk; cancel it if there is none",
+                  kOutdatedDisksReason, *shard));
+}
+
+void ServerSessions::resume_with_latest_disks() {
+  const protocol::JobState& state = log_.get_pending_state();
+  if (state.get_phase() != pb::PHASE_PAUSED ||
+      !state.get_failure_reason().starts_with(kOutdatedDisksReason)) {
+    return;
+  }
+  for (const auto& shard : get_pending_map().shards()) {
+    if (std::ranges::none_of(shard.replicas(), &pb::ShardMap::Replica::synced)) return;
+  }
+  spdlog::info("job {} resumes: every shard has a synced replica", state.get_spec().job_id());
+  pb::LogRecord record;
+  record.mutable_job_resumed();
+  log_.append(std::move(record));
 }
 
 // A server's files may have the only copy of a shard, which it can offer only under its name.

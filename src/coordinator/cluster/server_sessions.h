@@ -57,6 +57,9 @@ class ServerSessions {
   void release_servers();
   Status check_server_name(const pb::ServerHello& hello, uint64_t job_id) const;
   void pause_for_unknown_job(const pb::ServerHello& hello);
+  std::optional<protocol::ShardId> find_outdated_shard() const;
+  void pause_for_outdated_disks();
+  void resume_with_latest_disks();
   void handle_duplicate_name(net::ConnectionId connection, Session& session);
   void admit_waiting_servers();
   void admit_server(net::ConnectionId connection, Session& session);
@@ -75,6 +78,8 @@ class ServerSessions {
   std::set<uint64_t> searching_nonces_;
   std::map<net::ConnectionId, Session> sessions_;
   protocol::LogIndex created_index_ = 0;
+  uint64_t initial_unit_count_ = 0;               // Of the job, when this coordinator first saw it.
+  std::optional<base::TimePoint> outdated_time_;  // Since when find_outdated_shard has a result.
   base::TimePoint arrival_time_;  // When a server of this job last connected for the first time.
 };
 

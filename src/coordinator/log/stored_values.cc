@@ -164,6 +164,7 @@ Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
                                    state.get_committed_unit_count(), has_unfinished_job(state))));
   work.set_log_index(state.get_log_index());
   work.set_log_hash(state.get_log_hash());
+  work.set_is_upgraded(state.get_term().cluster_id() != 0);
   work.set_has_unfinished_job(has_unfinished_job(state));
   if (state.is_job_provisional()) {
     work.set_first_provisional_index(state.get_term().branch_origin().log_index() + 1);
