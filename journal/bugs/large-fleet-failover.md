@@ -35,5 +35,6 @@ None of these runs evicted a server. With both fixes, the minimum clock still st
 Still open: a coordinator that lacks CPU time is replaced or resigns, so each of the last five runs had one to three failovers beyond the injected one. In the run with
 15.7 s, the stopped server was declared lost only after 28 s, because each new coordinator restarts its timeout, and does not count the time for
 which it did not run itself. No fix was tried. The eviction after 52 s was not reproduced.
+The simulated packet loss of `DegradedMachineTest` left at least 93% of the rate with 28 other seeds. With five workers, as in that run, seven seeds evicted the server within 4 s.
 
 **Cost:** see the two fixes.

@@ -37,5 +37,17 @@ record, so one that is lost with its worker before the record is durable is stil
 With the checker unchanged, the bound 0 then passed three of three runs, and the bound 3 its only one. The bound 1 passed once. It failed
 while other cluster tests shared its four cores, with reassignments of 13.6 and 26.3 s; that run's cause was not determined, and the shuffled case stays open.
 
+Twelve more runs of the bound 1 had a trace of the scheduler, and ran three at a time on four cores. In each late case that was examined, the unit
+met at least two failovers, and usually lost further readers: in the one of 14.3 s, three failovers and two readers. Each new reader needs a whole scan.
+The traces also showed runs that two workers had cut differently, whose rests each cost a scan. Neither attempt helped measurably, so neither was kept:
+
+| Variant | Failed runs | Their longest waits |
+|---|---|---|
+| Unchanged | 1 of 3 | 15.1 s |
+| All readers of a shuffled split cut runs at the same partitions | 2 of 6 | 10.1 and 10.4 s |
+| Also an early second reader for every run that was aborted before a failover | 1 of 3 | 11.6 s |
+
+One further run never paused its first job, which had read an object before the checker changed it. The checker now changes it before any worker's request is answered.
+
 **Cost:** up to two more reads of an aborted run's assignment, 20 ms before a scan that takes other rows along, and no
 assignment in the first 0.5 s after a failover. A job with splits logs up to 50 counter records a second instead of one.
