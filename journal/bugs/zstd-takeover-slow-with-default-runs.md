@@ -21,7 +21,7 @@ Failed attempts, with the tester's script at 6 MB/s. Every run had 4 reassignmen
 | [Pacing that excludes latency](paced-zstd-reads-reassigned.md) (kept) | 5 and 13 s | 36 and 32 s | 133 and 147 s |
 | Also preferring a standby that is not reading | 6 and 11 s | 31 and 32 s | 138 and 149 s |
 
-**Fix:** in time order, a run of remote compressed text with a file of 32 MiB or more has at most 2 MiB of stored bytes; the tester's had 26 MB.
+**Fix:** in time order, a run of a remote zstd file of 32 MiB or more has at most 2 MiB of stored bytes; the tester's had 26 MB.
 A zstd frame also gets a seek point after each second of reading, so its standby has little to repeat. In the tester's script, commits then stopped
 for 2.8 s after the loss and at most 3.1 s, and the job took 91 s, with one reassignment (one run). With a pause of 2.5 s instead of the kill, they stopped for at most 4.9 s.
 

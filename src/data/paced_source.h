@@ -7,9 +7,6 @@
 
 namespace spotps::data {
 
-// A smaller file is read again in time.
-inline constexpr uint64_t kMinPacedFileSize = 32 << 20;
-
 // Prefetches for one sequential reader only what arrives within seconds. A deeper prefetch would
 // take a shared link from the reader's standby, which could then not take over in time.
 class PacedSource final : public object_store::ByteSource {

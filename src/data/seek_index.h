@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -27,6 +28,10 @@ class SeekIndex {
   // Returns whether another worker decodes up to the points that are slow to resume from.
   bool allows_standby_decoder() const { return allows_standby_decoder_; }
 
+  void record_large_zstd_file() { has_large_zstd_file_ = true; }
+  // Returns whether a reader has decoded part of a file that may need such a worker.
+  bool has_large_zstd_file() const { return has_large_zstd_file_; }
+
   // Returns the file's last point at or before row_index, or null.
   Point find_point(uint64_t file_hash, uint64_t row_index) const;
 
@@ -41,6 +46,7 @@ class SeekIndex {
   using Points = std::map<std::pair<uint64_t, uint64_t>, Point>;  // By file hash and row index.
 
   const bool allows_standby_decoder_;
+  std::atomic<bool> has_large_zstd_file_ = false;
   mutable std::mutex mutex_;
   Points points_;
   Points used_points_;

@@ -17,7 +17,6 @@
 #include "base/environment.h"
 #include "base/free_memory.h"
 #include "data/input_segments.h"
-#include "data/paced_source.h"
 #include "models/memory_reservation.h"
 #include "models/standby_reads.h"
 #include "object_store/http_client.h"
@@ -40,8 +39,9 @@ constexpr uint64_t kMaxCompanionDistance = 8192;  // In units. Bounds a source's
 constexpr std::chrono::milliseconds kCompanionDelay(20);
 constexpr size_t kMaxRetainedBufferCount = 2;
 // Only a ready run shows the coordinator that a read advances, and gives a standby its seek point.
-// So a run of a remote file that is costly to read again has at most this many stored bytes.
-constexpr double kMaxSequentialRunSize = 2 << 20;
+// So a run of a large remote zstd file has at most this many stored bytes. A limit on its time
+// would differ between workers, whose runs would then invalidate each other.
+constexpr double kMaxZstdRunSize = 2 << 20;
 
 // The coordinator retries a split, and needs the error within seconds to name the cause.
 constexpr std::chrono::seconds kRetryTimeout(3);
@@ -76,9 +76,6 @@ struct InputTraits {
         is_remote(data::has_remote_files(input.get_manifest())),
         has_free_seeks(data::has_free_seeks(input.get_manifest())),
         is_sequential(!input.is_shuffled() && data::has_compressed_files(input.get_manifest())),
-        has_large_file(std::ranges::any_of(
-            input.get_manifest().files(),
-            [](const auto& file) { return file.byte_count() >= data::kMinPacedFileSize; })),
         segment_length(data::get_mean_segment_length(input.get_manifest())),
         has_seekable_segments(!data::has_compressed_files(input.get_manifest())),
         has_overlapping_parts(input.is_shuffled() || segment_length > 1),
@@ -89,12 +86,6 @@ struct InputTraits {
 
   uint64_t estimate_entry_count(UnitRange units) const {
     return input.get_mean_entry_count() * units.get_length();
-  }
-
-  // The same on every worker, because runs that are cut differently invalidate each other.
-  double get_max_run_entry_count() const {
-    return is_remote && is_sequential && has_large_file ? kMaxSequentialRunSize / stored_entry_size
-                                                        : kMaxRunEntryCount;
   }
 
   bool has_parallel_scans() const { return input.is_shuffled() && !has_free_seeks; }
@@ -119,7 +110,6 @@ struct InputTraits {
   const bool is_remote;
   const bool has_free_seeks;
   const bool is_sequential;
-  const bool has_large_file;
   const double segment_length;
   const bool has_seekable_segments;
   const bool has_overlapping_parts;  // The parts of a split need some of the same bytes.
@@ -466,8 +456,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   UnitRange get_next_run(const Stream& stream) const {
     const uint64_t begin = stream.units.begin;
-    const double entry_limit =
-        std::min<double>(entry_limit_, stream.traits.get_max_run_entry_count());
+    double entry_limit = entry_limit_;
+    if (stream.traits.is_remote && stream.traits.is_sequential && stream.source &&
+        stream.source->has_large_zstd_file()) {
+      entry_limit = std::min(entry_limit, kMaxZstdRunSize / stream.traits.stored_entry_size);
+    }
     const auto max_length =
         static_cast<uint64_t>(entry_limit / stream.traits.input.get_mean_entry_count());
     return {begin, begin + std::min({stream.units.get_length(), stream.run_length,

@@ -71,6 +71,8 @@ class UnitSource {
     return seek_index_ ? seek_index_->take_hint() : data::SeekHint();
   }
 
+  bool has_large_zstd_file() const { return seek_index_ && seek_index_->has_large_zstd_file(); }
+
   // Returns a source with which another thread can read other units. Requires shuffled input.
   UnitSource share_rows() const;
 

@@ -18,6 +18,7 @@ constexpr uint64_t kEndOfFile = UINT64_MAX;  // As a row index.
 constexpr uint64_t kTailDivisor = 20;
 // A pass from a seek point requests this much at a time, once it has used the estimated bytes.
 constexpr uint64_t kReadAheadSize = 2 << 20;
+constexpr uint64_t kMinPacedFileSize = 32 << 20;
 // Of reading time within a zstd frame. A standby repeats what was read after the last point.
 constexpr std::chrono::seconds kFramePointInterval(1);
 
@@ -255,6 +256,9 @@ class CompressedReader final : public FileReader {
     if (file_.entry.estimated_row_count() > 0 || pass_.byte_count > kMaxRetainedRowBytes) {
       pass_.batches.clear();
     }
+    if (has_seek_points() && pass_.stream->is_zstd() &&
+        file_.entry.byte_count() >= kMinPacedFileSize)
+      file_.options.seek_index->record_large_zstd_file();
     if (has_seek_points() && is_point_due()) record_point();
     if (pass_.is_resumed) prefetch_next_bytes(pass_.stream->get_stored_offset());
     ASSIGN_OR_RETURN(const TextChunk chunk, pass_.stream->read_chunk());

@@ -235,6 +235,15 @@ TEST_F(WorkerSessionTest, RestagesAfterStaleMapAndIgnoresItsDuplicate) {
   EXPECT_THAT(outcomes_, ElementsAre(PushOutcome::kSaved));
 }
 
+TEST_F(WorkerSessionTest, ReportsAMissedGrantUntilItAsksForAUnit) {
+  send_update("grants { attempt_id: 1 }");
+  send_update("revoked_attempt_ids: 1");
+  EXPECT_TRUE(take_last_report().has_missed_grant());
+  EXPECT_FALSE(session_.start_next_attempt());
+  network_.run_for(1ms);
+  EXPECT_FALSE(take_last_report().has_missed_grant());
+}
+
 TEST_F(WorkerSessionTest, RepeatsACommitAcrossAFailover) {
   const SentMessage commit = run_until_commit(1);
   network_.break_connection(coordinator_.connection);
