@@ -263,7 +263,7 @@ Status apply_binary_schemas(const std::vector<Candidate>& candidates,
     if (status.ok() && options.uses_field_indexes) {
       status = check_same_field_indexes(options.model_schema.value_or(*first_schema), schema);
     }
-    if (status.ok()) {
+    if (status.ok() && options.merges_binary_types) {
       status = options.is_scoring && options.model_schema
                    ? check_scored_types(*options.model_schema, schema)
                    : merger.add_schema(schema);
@@ -274,7 +274,8 @@ Status apply_binary_schemas(const std::vector<Candidate>& candidates,
                       status.message(),
                       options.model_schema ? " (`spotps convert --model` uses a model's)" : "");
   }
-  if (first_schema != nullptr && !options.is_scoring) merger.store_types(options.schema);
+  if (first_schema != nullptr && !options.is_scoring && options.merges_binary_types)
+    merger.store_types(options.schema);
   return {};
 }
 

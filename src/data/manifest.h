@@ -39,6 +39,8 @@ struct InputOptions {
   bool keeps_location_order = false;
   // If not null, it removes the files that are no input from each location's listing.
   ListingFilter listing_filter = nullptr;
+  // Otherwise the first binary file's inferred types apply, as in releases before 0.4.0.
+  bool merges_binary_types = true;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.

@@ -220,7 +220,11 @@ Result<pb::JobSpec> make_new_spec(const JobCommand& command, bool may_lack_match
 
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed) {
-  Result<pb::JobSpec> spec = revise_spec(command, stored_spec, is_sealed);
+  JobOptions job = command.job;
+  job.input.merges_binary_types = stored_spec.rule_version() != 0;
+  Result<pb::JobSpec> spec = revise_spec({job, command.run, command.scratch_directory,
+                                          command.is_job_in_output, command.is_job_running},
+                                         stored_spec, is_sealed);
   if (spec.ok()) return spec;
   return make_error(
       spec.status().code(),

@@ -66,6 +66,12 @@ def write_input(job_name, arguments):
         (directory / "rows.csv").write_text("label,converted,user,price\n" + "".join(
             f"{index % 2},{index // 2 % 2},{index % 5},{1 + index % 3}\n"
             for index in range(upgrade_jobs.TEXT_ROW_COUNT)))
+    elif job_name == "converted":  # The column has another type in each file.
+        for index, cell in enumerate(["2024-01-01T10:00:00Z", "unknown"]):
+            Path("rows.csv").write_text(
+                "label,time\n" + f"0,{cell}\n1,{cell}\n" * (upgrade_jobs.TEXT_ROW_COUNT // 4))
+            run_spotps("convert", "--data", "rows.csv", "--output", directory / f"{index}.spotps")
+        Path("rows.csv").unlink()
     elif job_name == "lr":
         write_text(directory, has_values=True, row_count=2400)
     if "--init-model" in arguments:

@@ -159,6 +159,14 @@ def test_sealed_job_finishes_without_its_input(extract_job, start_nodes, tmp_pat
     job.check_model()
 
 
+def test_job_with_conflicting_conversions_finishes_with_another_output(extract_job, start_nodes,
+                                                                       tmp_path):
+    job = extract_job("0.3.0", "converted")
+    run_spotps(*start_nodes(job), "--output", "other")
+    (tmp_path / "other" / "model").rename(tmp_path / "out" / "model")
+    job.check_model()
+
+
 @pytest.mark.parametrize("release", upgrade_jobs.RELEASES)
 @pytest.mark.parametrize("job_name", ["text", "gzip"])
 def test_job_finishes_with_another_output(extract_job, start_nodes, tmp_path, release, job_name):

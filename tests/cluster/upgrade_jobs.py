@@ -71,7 +71,7 @@ def describe_jobs(release):
     jobs["gzip"] = jobs["text"]
     if release == "0.3.0":
         ftrl_tables = [tables[0], "sparse:float32:8:ftrl:l1=1:initial_stddev=0.1"]
-        jobs = {"text": jobs["text"],
+        jobs = {"text": jobs["text"], "converted": jobs["text"],
                 "ftrl": [*list_table_arguments(ftrl_tables), *one_pass, "--partitions", 1,
                          "--staleness", 0]}
     elif release == "0.1.0":
