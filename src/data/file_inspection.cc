@@ -8,6 +8,7 @@
 #include "base/file_system.h"
 #include "data/conversion.h"
 #include "data/features/column_contract.h"
+#include "data/features/column_inheritance.h"
 #include "data/features/column_resolution.h"
 #include "data/features/converted_types.h"
 #include "data/features/format_rules.h"
@@ -252,7 +253,9 @@ Status apply_binary_schemas(const std::vector<Candidate>& candidates,
                             const pb::InputSchema& given_schema, InputOptions& options) {
   RETURN_IF_ERROR(check_converted_rate(candidates, options));
   const pb::InputSchema* first_schema = nullptr;
-  TypeMerger merger;
+  const pb::InputSchema inherited_schema = options.schema;
+  bool has_added_columns = false;
+  TypeMerger merger(!given_schema.list_separator().empty());
   if (options.model_schema) RETURN_IF_ERROR(merger.add_schema(*options.model_schema));
   for (const Candidate& candidate : candidates) {
     const pb::InputSchema& schema = candidate.binary_schema;
@@ -260,6 +263,12 @@ Status apply_binary_schemas(const std::vector<Candidate>& candidates,
     Status status = first_schema == nullptr ? apply_binary_schema(schema, given_schema, options)
                                             : check_same_conversion(*first_schema, schema);
     if (first_schema == nullptr) first_schema = &schema;
+    if (status.ok() && !options.is_scoring) {
+      if (&schema == first_schema)
+        has_added_columns = add_missing_columns(inherited_schema, options.schema);
+      if (has_added_columns) status = check_same_keys(options.schema, schema);
+      has_added_columns |= add_missing_columns(schema, options.schema);
+    }
     if (status.ok() && options.uses_field_indexes) {
       status = check_same_field_indexes(options.model_schema.value_or(*first_schema), schema);
     }

@@ -140,7 +140,8 @@ Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
   manifest.set_mean_label(static_cast<double>(totals.label_sum) /
                           static_cast<double>(totals.weight_sum));
   if (!totals.lacks_fields)
-    manifest.set_field_count(std::max(totals.field_count, count_schema_fields(manifest.schema())));
+    manifest.set_field_count(
+        std::max({1U, totals.field_count, count_schema_fields(manifest.schema())}));
   manifest.set_has_values(totals.has_values);
   return totals.coverage;
 }

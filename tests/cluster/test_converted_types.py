@@ -4,6 +4,7 @@ import gzip
 
 import pytest
 
+import spotps
 from harness import run_spotps
 from parquet_files import write_parquet_files
 from test_value_keys import predict_file, read_keys, run_convert, train_model
@@ -94,3 +95,64 @@ def test_compressed_file_is_not_typed_from_its_start(tmp_path, first_cells, late
     (tmp_path / "rows.csv").write_text(text)
     (tmp_path / "rows.csv.gz").write_bytes(gzip.compress(text.encode()))
     assert set(read_keys(tmp_path / "rows.csv.gz")) == set(read_keys(tmp_path / "rows.csv"))
+
+
+def convert_without_value_column(path, *arguments):
+    path.write_text("label,site\n" + "0,a\n1,a\n" * 3000)
+    run_convert(path, *arguments)
+    return f"{path}.spotps"
+
+
+@pytest.mark.parametrize("cells", [["x", "y"], ["0.5", "2.5"], ["N", "Y"]])
+def test_column_that_a_converted_file_lacks_stays_in_the_model(tmp_path, cells):
+    paths = [convert_without_value_column(tmp_path / "first.csv"), *convert_days(tmp_path, [cells])]
+    model = train_model(tmp_path / "first", *paths)
+    check_text_predictions(model, paths)
+    model = train_model(tmp_path / "second", paths[0], "--init-model", model)
+    check_text_predictions(model, paths)
+    assert len(set(predict_file(model, paths[1]))) == 2
+
+
+def test_further_column_with_two_types_is_refused(tmp_path):
+    paths = [convert_without_value_column(tmp_path / "first.csv"),
+             *convert_days(tmp_path, [["x", "y"], ["0.5", "2.5"]])]
+    result = run_spotps("convert", "--output", tmp_path / "all", "--data", *paths, check=False)
+    assert f'{paths[-1]} was converted with other options: column "value"' in result.stderr
+
+
+def test_two_list_separators_require_the_option(tmp_path):
+    paths = convert_days(tmp_path, [["a|b", "c|d"], ["video games", "e"]],
+                         "--list-columns", "value")
+    arguments = ["convert", "--output", tmp_path / "all", "--data", *paths]
+    assert "--list-separator" in run_spotps(*arguments, check=False).stderr
+    run_spotps(*arguments, "--list-separator", "|")
+
+
+def test_large_floats_of_any_converted_file_or_of_the_model_are_kept(tmp_path):
+    paths = []
+    for index, values in enumerate([[1.0, 2.0], [2.0**30, 2.0**32]]):
+        path = tmp_path / f"{index}.parquet"
+        write_parquet_files((path, {"label": [0, 1] * 100, "value": values * 100},
+                             {"types": {"value": "float32"}}))
+        run_convert(path)
+        paths.append(f"{path}.spotps")
+    (tmp_path / "text.csv").write_text("value\n1073741800\n4294967300\n")
+    model = train_model(tmp_path / "first", *paths)
+    assert predict_file(model, tmp_path / "text.csv") == predict_file(model, paths[1])[:2]
+    model = train_model(tmp_path / "second", paths[0], "--init-model", model)
+    assert predict_file(model, tmp_path / "text.csv") == predict_file(model, paths[1])[:2]
+
+
+@pytest.mark.parametrize("suffix", ["", ".spotps"], ids=["text", "converted"])
+def test_night_without_values_keeps_the_checks_of_a_column(tmp_path, suffix):
+    paths = convert_days(tmp_path, [[""] * 38 + TIMESTAMPS, ["", ""], [""] * 39 + ["unknown"]])
+    model = train_model(tmp_path / "first", paths[0])
+    model = train_model(tmp_path / "second", tmp_path / f"1.csv{suffix}", "--init-model", model)
+    result = run_spotps("train", "--data", paths[2], "--init-model", model,
+                        "--output", tmp_path / "third", check=False)
+    assert "timestamps have other keys" in result.stderr
+
+
+def test_rows_without_features_are_read(tmp_path):
+    (tmp_path / "rows.svm").write_text("1\n0\n" * 100)
+    assert sum(map(len, spotps.read_examples(str(tmp_path / "rows.svm")))) == 200

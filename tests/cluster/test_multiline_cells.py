@@ -21,13 +21,14 @@ def test_indented_json_cell_is_one_row(tmp_path, start_train):
 
 
 @pytest.mark.parametrize("value", [{"a": 0, "b": 1, "c": 2, "d": 3}, [0, 1, 2, float("nan")]])
-def test_indented_json_cell_is_one_row_without_labels(tmp_path, value):
+@pytest.mark.parametrize("ending", ["", "\n"])
+def test_indented_json_cell_is_one_row_without_labels(tmp_path, value, ending):
     model = train_on_text(tmp_path, "label,site,payload\n" + "1,x,a\n0,y,b\n" * 100)
     for names in (["site", "payload"], ["payload", "site"]):
         with (tmp_path / "rows.csv").open("w") as file:
             writer = csv.DictWriter(file, names)
             writer.writeheader()
-            writer.writerows([{"site": "x", "payload": json.dumps(value, indent=2)}] * 10)
+            writer.writerows([{"site": "x", "payload": json.dumps(value, indent=2) + ending}] * 10)
         result = run_spotps("predict", "--model", model, "--data", tmp_path / "rows.csv")
         assert len(result.stdout.split()) == 10
 

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/hash.h"
+#include "data/features/column_inheritance.h"
 #include "data/features/duration_units.h"
 #include "data/features/feature_encoder.h"
 #include "data/features/field_coverage.h"
@@ -245,6 +246,16 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
     if (profile.ByteSizeLong() == 0) continue;
     profile.set_name(column.name);
     *schema.add_profiles() = std::move(profile);
+  }
+  for (pb::ColumnProfile profile : previous_schema.profiles()) {
+    const auto entry = sample.find(convert_to_lowercase(profile.name()));
+    // Only values replace what is known of the numbers. The model keeps its earlier keys anyway.
+    if (entry != sample.end() && !entry->second.cells.empty()) {
+      if (!profile.has_version_2_keys() && !profile.has_version_3_keys()) continue;
+      profile.clear_has_large_floats();
+      profile.clear_integer_bit_count();
+    }
+    if (schema.format() == pb::FORMAT_CSV) merge_column_profile(profile, schema);
   }
   inherit_duration_units(previous_schema, schema);
 }

@@ -1,5 +1,6 @@
 #include "data/features/converted_types.h"
 
+#include "data/features/column_inheritance.h"
 #include "data/features/columns.h"
 #include "data/features/field_coverage.h"
 #include "data/text/tokens.h"
@@ -96,6 +97,15 @@ Status merge_type(const CategoricalType& other, CategoricalType& type) {
 
 Status TypeMerger::add_schema(const pb::InputSchema& schema) {
   if (list_separator_.empty()) list_separator_ = schema.list_separator();
+  if (!is_list_separator_given_ && !schema.list_separator().empty() &&
+      schema.list_separator() != list_separator_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "its lists were split at {}, and earlier ones at {}; convert it with "
+                      "--list-separator, or give "
+                      "this command that of its first file",
+                      quote_text(schema.list_separator()), quote_text(list_separator_));
+  }
+  profiles_.insert(profiles_.end(), schema.profiles().begin(), schema.profiles().end());
   for (const auto& [name, type] : map_categorical_types(schema))
     RETURN_IF_ERROR(merge_type(type, types_[name]));
   return {};
@@ -108,6 +118,14 @@ void TypeMerger::store_types(pb::InputSchema& schema) const {
   for (pb::InferredColumn& column : *schema.mutable_inferred_columns()) {
     const auto entry = types_.find(convert_to_lowercase(column.name()));
     if (entry != types_.end()) column = entry->second.inferred;
+  }
+  NameSet feature_names(schema.feature_columns());
+  feature_names.insert_all(schema.optional_columns());
+  const NameSet changed_names(schema.changed_columns());
+  for (const pb::ColumnProfile& profile : profiles_) {
+    if (feature_names.contains(profile.name()) && !changed_names.contains(profile.name())) {
+      merge_column_profile(profile, schema);
+    }
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/errors.h"
 #include "data/manifest.pb.h"
@@ -26,6 +27,10 @@ using CategoricalTypes = std::map<std::string, CategoricalType>;  // By lowercas
 // Merges the types of a warm start's model and of converted files.
 class TypeMerger {
  public:
+  // Without --list-separator, all schemas must have the same one, which reads the model's text.
+  explicit TypeMerger(bool is_list_separator_given)
+      : is_list_separator_given_(is_list_separator_given) {}
+
   // Returns kInvalidArgument, naming the column, if schema conflicts with the earlier ones.
   Status add_schema(const pb::InputSchema& schema);
 
@@ -34,7 +39,9 @@ class TypeMerger {
 
  private:
   CategoricalTypes types_;
+  std::vector<pb::ColumnProfile> profiles_;
   std::string list_separator_;
+  bool is_list_separator_given_;
 };
 
 // Returns kInvalidArgument, naming the column, if the model gives the text of a converted file

@@ -33,6 +33,7 @@ bool has_literal_quote(std::string_view row, std::span<const std::string_view> c
 
 // Whether cell is a JSON array or object with indentation, whose brackets have lines of their own.
 bool is_indented_json(std::string_view cell) {
+  cell = cell.substr(0, cell.find_last_not_of("\r\n") + 1);
   return is_array_literal(cell) && cell[cell.size() - 2] == '\n' && take_line(cell).size() == 1;
 }
 

@@ -1,0 +1,71 @@
+#include "data/features/column_inheritance.h"
+
+#include <algorithm>
+
+#include "data/features/columns.h"
+#include "data/text/tokens.h"
+
+namespace spotps::data {
+
+bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& schema) {
+  if (source_schema.format() != pb::FORMAT_CSV || schema.format() != pb::FORMAT_CSV ||
+      schema.feature_columns().empty()) {
+    return false;
+  }
+  NameSet known_names(schema.feature_columns());
+  known_names.insert_all(schema.optional_columns());
+  known_names.insert_all(schema.ignored_columns());
+  known_names.insert_all(schema.unused_columns());
+  known_names.insert(schema.label_column());
+  known_names.insert(schema.weight_column());
+  NameList names;
+  for (const Column& column : make_feature_columns(source_schema)) {
+    if (column.is_feature() && known_names.insert(column.name)) *names.Add() = column.name;
+  }
+  if (names.empty()) return false;
+  // Crosses follow the columns, and must keep the field indexes that the converted rows have.
+  if (!schema.crosses().empty()) {
+    const std::vector<std::string> field_names = list_field_names(schema);
+    schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());
+  }
+  schema.mutable_optional_columns()->MergeFrom(names);
+  const NameSet added_names(names);
+  for (const auto& [source_names, typed_names] :
+       {std::pair(&source_schema.categorical_columns(), schema.mutable_categorical_columns()),
+        std::pair(&source_schema.numeric_columns(), schema.mutable_numeric_columns()),
+        std::pair(&source_schema.real_columns(), schema.mutable_real_columns()),
+        std::pair(&source_schema.list_columns(), schema.mutable_list_columns())}) {
+    const NameSet present_names(*typed_names);
+    for (const std::string& name : *source_names) {
+      if (added_names.contains(name) && !present_names.contains(name)) *typed_names->Add() = name;
+    }
+  }
+  for (const pb::InferredColumn& column : source_schema.inferred_columns()) {
+    if (added_names.contains(column.name())) *schema.add_inferred_columns() = column;
+  }
+  for (const pb::ColumnProfile& profile : source_schema.profiles()) {
+    if (added_names.contains(profile.name())) *schema.add_profiles() = profile;
+  }
+  return true;
+}
+
+void merge_column_profile(const pb::ColumnProfile& source_profile, pb::InputSchema& schema) {
+  auto& profiles = *schema.mutable_profiles();
+  const auto entry = std::ranges::find_if(profiles, [&](const pb::ColumnProfile& profile) {
+    return convert_to_lowercase(profile.name()) == convert_to_lowercase(source_profile.name());
+  });
+  pb::ColumnProfile& profile = entry == profiles.end() ? *profiles.Add() : *entry;
+  if (profile.name().empty()) profile.set_name(source_profile.name());
+  if (source_profile.has_version_2_keys()) profile.set_has_version_2_keys(true);
+  if (source_profile.has_version_3_keys()) profile.set_has_version_3_keys(true);
+  // A column has either large floats or exact identifiers.
+  if (profile.integer_bit_count() == 0 && source_profile.has_large_floats()) {
+    profile.set_has_large_floats(true);
+  }
+  if (!profile.has_large_floats()) {
+    profile.set_integer_bit_count(
+        std::max(profile.integer_bit_count(), source_profile.integer_bit_count()));
+  }
+}
+
+}  // namespace spotps::data
