@@ -5,18 +5,18 @@
 - **Area:** Built-in models
 - **Found by:** a tester of the fixes
 - **Test:** `tests/cluster/test_feature_values.py::test_rounding_residue_does_not_change_predictions_for_later_values`, `tests/cluster/test_feature_values.py::test_residue_of_an_omitted_column_does_not_change_later_predictions`
-- **Known issue:** Rounding errors above 1e-8 are learnt like any small feature if they predict labels that no other column does, or vary continuously above 3e-5. Later ordinary values in that column then get predictions of 0 or 1. Round such a column.
+- **Known issue:** Rounding errors above 1e-8 are learnt like any small feature if they predict labels that no other column does, or exceed 3e-5 and are not small multiples of one number. Later ordinary values in that column then get predictions of 0 or 1. Round such a column.
 
 Residue of 1e-12 that was multiplied by 1.08, or printed with 3 digits, passed [the check of significant bits](correlated-residue-gets-huge-weight.md).
 The next day's log-loss was 15.19 instead of 0.3.0's 0.5147. With float32 residue near 1e-5, 0.3.0 fails too, because each run scales a key up by its count.
 
 **Fix:** residue follows the columns that it was computed from, so it adds nothing to them, whatever its scale. The planner now correlates a small key with the residuals of a
-linear model of the other keys, not with the label. A key that adds nothing, and is below 3e-5 or has few distinct values, is not scaled up at all. If the sample shows a
+linear model of the other keys, not with the label. A key that adds nothing, and is below 3e-5 or consists of small multiples of one number, is not scaled up at all. If the sample shows a
 loss from that, as for many weak keys or one that matters in pairs, all such keys are scaled as in 0.3.0. On nine inputs of 2,000 to 1.2M rows, with float32 residue times 1e-9 to 40, the log-loss of
 `lr` and `fm` on later values of 1 is 0.46 to 0.51. With 0.3.0, 17 of the 18 were above 2.6.
 
 **The rest has no fix.** Residue that alone reveals an omitted column has the same bytes as a count in small units. The promised formula is linear in the raw value, so a model that learns
 a column of 1e-5 has a weight near 1e5. Clamping values to their trained range was not built: `predict` would differ from that formula, and a program that reads or exports the weights would not be protected.
 
-**Cost:** a sample with small keys is copied and trained on three times, with two more trials for factors. A column of few distinct values whose signal the sample hides is not learnt: +0.16% of
+**Cost:** a sample with small keys is copied and trained on three times, with two more trials for factors. Such a column whose signal the sample hides is not learnt: +0.16% of
 log-loss on 2 of 12 inputs of 3,000 rows, and no change on the others.

@@ -66,8 +66,9 @@ def test_rows_that_repeat_a_feature_do_not_ruin_the_factors(tmp_path, repeat_cou
     assert compute_loss("repeated", lines) < 1.01 * expected
 
 
-def assert_later_values_are_ignored(directory, columns, *arguments):
-    job = FinishedJob(directory / "out", "--real-columns", "x", *arguments,
+def assert_later_values_are_ignored(directory, columns):
+    real_columns = [name for name, values in columns.items() if values.dtype.kind == "f"]
+    job = FinishedJob(directory / "out", "--real-columns", ",".join(real_columns),
                       "--data", write_csv(directory / "train.csv", columns))
     expected, actual = (
         job.predict_rows(write_csv(directory / "later.csv", columns | {"x": np.full(100, value)}))
@@ -115,3 +116,20 @@ def test_fm_learns_a_small_column_that_matters_only_in_pairs(tmp_path):
                     "--validation", write_rows(10_000, 2, scale)
                     ).read_report()["validation_log_loss"] for scale in (1, 0.003))
     assert actual == pytest.approx(expected, rel=0.005)
+
+
+def test_a_small_attribute_of_an_id_applies_to_new_ids(tmp_path):
+    ids = np.random.default_rng(2).integers(100, size=50_000)
+    columns = draw_clicks(50_000, 1, (20,), bias=0.03 * ids - 2.5) | {"id": ids, "x": 5e-5 * ids}
+    job = FinishedJob(tmp_path / "out", "--real-columns", "x",
+                      "--data", write_csv(tmp_path / "train.csv", columns))
+    low_prediction, high_prediction = job.predict_rows(write_csv(
+        tmp_path / "later.csv", {"c0": [0, 0], "id": [100, 101], "x": [0, 0.005]}))
+    assert high_prediction > 1.5 * low_prediction
+
+
+def test_residue_beside_weak_small_columns_does_not_change_later_predictions(tmp_path):
+    counts = np.random.default_rng(2).integers(-2, 3, (9, 50_000))
+    columns = draw_clicks(50_000, 1, (20,), bias=0.02 * counts[:8].sum(axis=0))
+    columns |= {f"w{index}": 0.001 * counts[index] for index in range(8)}
+    assert_later_values_are_ignored(tmp_path, columns | {"x": 2.0**-17 * counts[8]})

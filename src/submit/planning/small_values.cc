@@ -151,13 +151,13 @@ void measure_keys(const pb::Workload& workload, const SampledRows& sample,
   }
 }
 
-// Whether most values are small multiples of a power of two, like the difference of two roundings
-// of one number. The tolerance allows for text with 6 significant digits.
-bool has_few_significant_bits(const SmallKey& key) {
+// Whether most values are small multiples of unit times a power of two, like the difference of two
+// roundings of one number. The tolerance allows for text with 6 significant digits.
+bool has_few_significant_bits(const SmallKey& key, double unit = 1) {
   constexpr double kMinFraction = 0.9;
-  const auto is_multiple = [](double value) {
+  const auto is_multiple = [unit](double value) {
     int exponent = 0;
-    const double multiple = 64 * std::frexp(value, &exponent);
+    const double multiple = 64 * std::frexp(value / unit, &exponent);
     return std::abs(multiple - std::rint(multiple)) < 4e-4;
   };
   return std::ranges::count_if(key.values, is_multiple) > kMinFraction * key.values.size();
@@ -171,6 +171,20 @@ bool has_few_distinct_values(const SmallKey& key) {
     count += key.values[index] != key.values[index - 1];
   }
   return count <= std::min(kMaxCount, key.values.size() / 4);
+}
+
+// Residue has both signs, or is one rounding step at several exponents. A rate or a count that an
+// ID determines, which adds nothing to the sample either, is neither.
+bool resembles_rescaled_residue(const SmallKey& key) {
+  const auto [min_value, max_value] =
+      std::ranges::minmax(key.values, {}, [](float value) { return std::abs(value); });
+  const auto is_power_of_two = [unit = min_value](double value) {
+    return std::abs(std::remainder(std::log2(value / unit), 1)) < 1e-4;
+  };
+  const bool has_both_signs = key.values.front() < 0 && key.values.back() > 0;
+  return has_both_signs
+             ? has_few_significant_bits(key, min_value)
+             : max_value != min_value && std::ranges::all_of(key.values, is_power_of_two);
 }
 
 // Residue of a quantity that the input omits can explain labels too.
@@ -195,8 +209,12 @@ void plan_small_values(const JobOptions& options, const SampledRows& sample,
 
   const double noise_variance = 1 / static_cast<double>(sample.input_row_count);
   KeyScales scales;
-  std::vector<uint64_t> residue_keys;
-  double lost_fraction = 0;  // Many weak keys can matter together.
+  struct ResidueKey {
+    uint64_t key = 0;
+    double lost_fraction = 0;
+    bool is_rescaled = false;
+  };
+  std::vector<ResidueKey> residue_keys;
   for (const SmallKey& small_key : keys) {
     const uint64_t key = sample.examples.keys[small_key.index];
     const bool is_informative =
@@ -204,27 +222,40 @@ void plan_small_values(const JobOptions& options, const SampledRows& sample,
     if (is_informative && !resembles_informative_residue(small_key)) {
       if (scales.size() < kMaxKeyCount) scales[key] = static_cast<float>(small_key.scale);
     } else if (small_key.scale < kDoubleResidueScale) {
-      residue_keys.push_back(key);  // No run's count would scale it up far enough to learn it.
-    } else if (!is_informative &&
-               (small_key.scale < kFloatResidueScale || has_few_distinct_values(small_key))) {
-      residue_keys.push_back(key);
-      lost_fraction += small_key.squared_correlation - noise_variance;
+      residue_keys.push_back({key});  // No run's count would scale it up far enough to learn it.
+    } else if (!is_informative) {
+      const bool is_residue =
+          small_key.scale < kFloatResidueScale || has_few_significant_bits(small_key);
+      if (!is_residue && !resembles_rescaled_residue(small_key)) continue;
+      residue_keys.push_back({key, small_key.squared_correlation - noise_variance, !is_residue});
     }
   }
   residue_keys.resize(std::min(residue_keys.size(), kMaxKeyCount - scales.size()));
-  KeyScales all_scales = scales;
-  for (const uint64_t key : residue_keys) all_scales[key] = value_scale;
 
   const auto measure_loss = [&](const KeyScales& candidate_scales) {
     pb::Workload trial_workload = workload;
     const SampledRows copy = make_normalized_copy(sample, candidate_scales, trial_workload);
     return measure_default_loss(options, trial_workload, copy);
   };
-  // The correlations do not show a key that matters only in pairs.
-  const bool lists_residue = !residue_keys.empty() && lost_fraction <= kMaxLostFraction &&
+  const auto try_add_residue_keys = [&] {
+    KeyScales all_scales = scales;
+    double lost_fraction = 0;  // Many weak keys can matter together.
+    for (const ResidueKey& residue_key : residue_keys) {
+      all_scales[residue_key.key] = value_scale;
+      lost_fraction += residue_key.lost_fraction;
+    }
+    // The correlations do not show a key that matters only in pairs.
+    const bool is_harmless = !residue_keys.empty() && lost_fraction <= kMaxLostFraction &&
                              (workload.model().factor_count() == 0 ||
                               measure_loss(all_scales) <= kMaxLossRatio * measure_loss(scales));
-  set_key_scales(lists_residue ? all_scales : scales, *workload.mutable_training());
+    if (is_harmless) scales = std::move(all_scales);
+    return is_harmless;
+  };
+  if (!try_add_residue_keys() &&
+      std::erase_if(residue_keys, [](const ResidueKey& key) { return key.is_rescaled; }) > 0) {
+    try_add_residue_keys();
+  }
+  set_key_scales(scales, *workload.mutable_training());
 }
 
 }  // namespace spotps::submit
