@@ -284,6 +284,12 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     }
   }
 
+  bool has_unprepared_units(UnitRange range) const {
+    const auto overlaps_range = std::bind_front(ranges_overlap, range);
+    return std::ranges::any_of(streams_, overlaps_range, &Stream::units) ||
+           std::ranges::any_of(tasks_, overlaps_range, &Task::units);
+  }
+
   std::optional<UnitRange> find_urgent_range(uint64_t unit) const {
     const auto range = std::ranges::find_if(
         urgent_ranges_, std::bind_front(ranges_overlap, UnitRange{unit, unit + 1}));
@@ -669,8 +675,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     }
     entry_limit_ = std::min(entry_limit_ + entry_limit_ / 16, max_entry_count_);
     task.memory.set_size(0);
-    std::erase_if(urgent_ranges_, [units](UnitRange range) {
-      return ranges_overlap(units, {range.end - 1, range.end});
+    std::erase_if(urgent_ranges_, [&](UnitRange range) {
+      return ranges_overlap(units, range) && !has_unprepared_units(range);
     });
     std::shared_ptr<void> examples = track_run(units, *std::move(run));
     lock.unlock();
@@ -788,7 +794,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   std::mutex mutex_;
   std::vector<std::shared_ptr<Stream>> streams_;
-  std::vector<UnitRange> urgent_ranges_;  // Until their last unit is prepared.
+  std::vector<UnitRange> urgent_ranges_;  // Until all their units are prepared.
   // Of the latest splits that were read in part.
   std::list<std::shared_ptr<SplitBuffer>> retained_buffers_;
   std::list<Task> tasks_;

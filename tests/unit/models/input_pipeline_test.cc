@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <condition_variable>
+#include <latch>
 #include <map>
 #include <numeric>
 #include <random>
@@ -70,7 +72,11 @@ class InputPipelineTest : public testing::TestWithParam<uint64_t> {
               ready_runs_.emplace(units.begin, std::pair(units, std::move(summary)));
               run_added_.notify_one();
             },
-        .on_failure = [](uint64_t, const Status& error) { ADD_FAILURE() << error.message(); }});
+        .on_failure = [](uint64_t, const Status& error) { ADD_FAILURE() << error.message(); },
+        .on_activity =
+            [this](bool is_active) {
+              if (is_active && blocks_next_task_.exchange(false)) task_released_.wait();
+            }});
   }
 
   // Waits for the run that starts at first_unit, checks its rows, and drops it.
@@ -111,6 +117,8 @@ class InputPipelineTest : public testing::TestWithParam<uint64_t> {
   std::mutex mutex_;
   std::condition_variable run_added_;
   std::multimap<uint64_t, std::pair<UnitRange, std::shared_ptr<void>>> ready_runs_;
+  std::atomic<bool> blocks_next_task_ = false;
+  std::latch task_released_{1};
   std::optional<InputPipeline> pipeline_;
 };
 
@@ -143,6 +151,22 @@ TEST_P(InputPipelineTest, UrgentUnitsArePreparedWhileOlderRunsFillTheMemory) {
   EXPECT_FALSE(ready_runs_.contains(154));
   consume_units({0, 100});
   consume_units({150, kUnitCount});
+}
+
+TEST_P(InputPipelineTest, AnUrgentRunStaysUrgentAfterTheLastOneIsPrepared) {
+  start_pipeline(1, 1);
+  pipeline_->add_split({0, 100}, 1);
+  while (!pipeline_->is_waiting_for_memory()) std::this_thread::yield();
+  pipeline_->prioritize_units({150, 153});
+  blocks_next_task_ = true;
+  pipeline_->add_split({150, 151}, 1);
+  while (blocks_next_task_) std::this_thread::yield();
+  pipeline_->add_split({152, 153}, 1);
+  consume_run(152);
+  task_released_.count_down();
+  while (!pipeline_->is_waiting_for_memory()) std::this_thread::yield();
+  const std::lock_guard lock(mutex_);
+  EXPECT_TRUE(ready_runs_.contains(150));
 }
 
 TEST_P(InputPipelineTest, TheUnitsAroundARemovedRangeAreStillPrepared) {
