@@ -23,8 +23,8 @@ every acknowledged commit. One of the two disks suffices. After a rollback `subm
 A branch is withdrawn only while nothing depends on it. Once it has created or ended a job or committed a unit, a withdrawal would
 discard those acknowledgements. Once every shard has a checkpoint in it, the servers could not follow the other log. The returning
 log is then kept as `retained-member-*` with a warning: see [the remainder](two-absent-disks-servers-accept-stale-log.md).
-Later fixes extend the withdrawal to [logs without more commits](returning-disks-with-equal-work-lose-job.md) and to
-[new jobs](repeated-command-discards-returning-job.md).
+Later fixes extend the withdrawal to [logs without more commits](returning-disks-with-equal-work-lose-job.md), to
+[new jobs](repeated-command-discards-returning-job.md) and to [branches with checkpoints](resynced-server-makes-branch-final.md).
 
 **Cost:** the inspection of a log in a recovery also replays it. A disk that returns to an unused branch restarts etcd once. Retained
 logs stay until an operator deletes them. Format: added fields in the seed record and on the membership port.

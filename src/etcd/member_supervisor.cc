@@ -94,6 +94,7 @@ Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::start(
       new MemberSupervisor(std::move(options), std::move(credentials_directory)));
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(self->options_.data_directory));
   for (const MemberDirectory& directory : directories) {
+    self->has_initial_log_ |= directory.is_voter || directory.is_legacy;
     if (directory.identity) self->set_identity(*directory.identity);
   }
   ASSIGN_OR_RETURN(self->service_,
@@ -119,7 +120,7 @@ MemberSupervisor::MemberSupervisor(MemberOptions options, std::string credential
 Status MemberSupervisor::check_identity(const std::string& endpoint,
                                         const pb::MembershipRecords& records) const {
   RETURN_IF_ERROR(check_history(endpoint, records));
-  if (find_unjoined_branch(records) != nullptr) {
+  if (has_unjoined_branch(records)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the etcd of {} is {}, and may lack commits of the log in {}", endpoint,
                       describe_history(records), options_.data_directory);
@@ -136,11 +137,13 @@ bool MemberSupervisor::is_branch_origin(uint64_t log_hash) const {
          branches.rbegin()->origin().work().log_hash() == log_hash;
 }
 
-// Returns the provisional branch that separates records from this coordinator's log, or null.
-const pb::HistoryBranch* MemberSupervisor::find_unjoined_branch(
-    const pb::MembershipRecords& records) const {
+// Returns whether a provisional branch may separate records from this coordinator's log.
+bool MemberSupervisor::has_unjoined_branch(const pb::MembershipRecords& records) const {
   const std::lock_guard lock(identity_mutex_);
-  return identity_ ? find_provisional_branch(records, *identity_) : nullptr;
+  if (identity_) return find_provisional_branch(records, *identity_) != nullptr;
+  // The identity of an earlier release's log is unknown until its inspection.
+  return has_initial_log_ &&
+         std::ranges::any_of(records.branches(), &pb::HistoryBranch::has_origin);
 }
 
 Status MemberSupervisor::check_history(const std::string& endpoint,
@@ -334,15 +337,13 @@ Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) c
 Status MemberSupervisor::compare_before_joining(EtcdClient& quorum, pb::MemberReport& own_report) {
   if (has_requested_comparison_) return {};
   ASSIGN_OR_RETURN(const auto records, read_local_records(quorum));
-  const pb::HistoryBranch* branch = find_unjoined_branch(records);
-  if (branch == nullptr) return {};
+  if (!has_unjoined_branch(records)) return {};
+  RETURN_IF_ERROR(inspect_own_log(own_report));
   ASSIGN_OR_RETURN(const auto entries, export_entries(quorum));
   RETURN_IF_ERROR(options_.verify_log(entries).status());
   pb::LogSummary quorum_log;
   *quorum_log.mutable_records() = records;
   ASSIGN_OR_RETURN(*quorum_log.mutable_work(), options_.summarize_work(entries));
-  if (!can_withdraw_branch(*branch, quorum_log.work())) return {};
-  RETURN_IF_ERROR(inspect_own_log(own_report));
   if (!outranks_branch(own_report.log(), quorum_log)) return {};
   // The peers read this coordinator's report only while a member is joining.
   RETURN_IF_ERROR(check_own_address(own_report.stop_nonce()));

@@ -66,7 +66,7 @@ class MemberSupervisor {
   void monitor_member();
 
   Status check_history(const std::string& endpoint, const pb::MembershipRecords& records) const;
-  const pb::HistoryBranch* find_unjoined_branch(const pb::MembershipRecords& records) const;
+  bool has_unjoined_branch(const pb::MembershipRecords& records) const;
   Status compare_before_joining(EtcdClient& quorum, pb::MemberReport& own_report);
   Status withdraw_log(const std::string& outranking_address);
 
@@ -107,6 +107,7 @@ class MemberSupervisor {
   std::unique_ptr<MemberProcess> process_;
   uint32_t etcd_series_ = 0;  // At the last start_member.
   bool has_requested_comparison_ = false;
+  bool has_initial_log_ = false;                         // Constant after start.
   bool has_withdrawn_log_ = options_.has_withdrawn_log;  // Until the member has a log again.
   std::optional<base::TimePoint> yield_deadline_;
   SharedEntries log_entries_;  // Of the published report's log.

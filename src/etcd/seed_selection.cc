@@ -77,11 +77,18 @@ void restore_lineages(MemberReports& reports) {
 
 bool outranks_branch(const pb::LogSummary& returning, const pb::LogSummary& log) {
   const pb::HistoryBranch* branch = find_provisional_branch(log.records(), returning.records());
-  if (branch == nullptr || !can_withdraw_branch(*branch, log.work()) ||
-      get_log_position(returning) <= get_log_position(branch->origin())) {
+  if (branch == nullptr || get_log_position(returning) <= get_log_position(branch->origin())) {
     return false;
   }
   const pb::WorkSummary& origin = branch->origin().work();
+  // A branch that has synced every shard may have moved replicas. That is a reason to keep it only
+  // if its job can continue and lacks no commit.
+  pb::WorkSummary work = log.work();
+  if (work.has_branch_origin() && returning.work().has_unfinished_job() &&
+      (work.is_paused() || returning.work().work_hash() != origin.work_hash())) {
+    work.clear_checkpoint_index();
+  }
+  if (!can_withdraw_branch(*branch, work)) return false;
   // The servers' files of an unfinished job can depend on any batch, also on one without commits.
   if (returning.work().has_unfinished_job()) {
     return returning.work().log_index() > origin.log_index();

@@ -17,6 +17,7 @@ PAUSED_STATUS = 4
 QUARTER_SPEED = 0.25
 RECOVERY_TIMEOUT_SECONDS = 25
 REPLICAS_PER_SERVER = 16
+SHARD_COUNT = 24
 
 
 class TracedJob:
@@ -223,6 +224,38 @@ def test_checkpoints_in_a_withdrawn_branch_stay_valid(job):
     assert len(job.cluster.wait_for_status()["servers"]) == 4
     job.finish_and_check()
     assert all(server.is_running() for server in job.cluster.servers[:3])
+
+
+def test_stale_server_that_syncs_every_shard_does_not_make_the_branch_final(job):
+    def has_every_shard(status):
+        return any(server["name"] == "server-2" and server["state"] == "live"
+                   and server["synced_replica_count"] == SHARD_COUNT
+                   for server in status["servers"])
+
+    job.cluster.servers[1].kill()
+    job.cluster.wait_for_status(has_every_shard)
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)
+    job.group.kill(2)
+    job.start_servers((0, 1))
+    job.start_worker()
+    job.wait_for_acknowledgements()
+    job.restart_without_disks()
+    earlier_checkpoints = job.list_checkpoints(2)
+    job.start_servers((2,))
+    wait_until(lambda: job.list_checkpoints(2) - earlier_checkpoints, "a checkpoint")
+    job.cluster.wait_for_status(has_every_shard)
+    job.kill_clients_and_servers()
+    job.restart_with_disks(0, 1)
+    job.finish_and_check()
+
+
+def test_returning_disk_of_an_earlier_release_is_compared(job, tmp_path):
+    job.restart_from_stale_log()
+    voter_path, = tmp_path.glob("coordinator-0.old/etcd/member-*/voter")
+    voter_path.write_bytes(b"")  # Releases up to 0.3.0 recorded no identity.
+    job.restart_with_disks(0)
+    job.finish_and_check()
 
 
 def test_returning_log_that_is_not_longer_stops_no_member(job):

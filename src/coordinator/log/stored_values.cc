@@ -165,6 +165,8 @@ Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
   work.set_log_index(state.get_log_index());
   work.set_log_hash(state.get_log_hash());
   work.set_is_upgraded(state.get_term().cluster_id() != 0);
+  work.set_has_branch_origin(state.get_term().has_branch_origin());
+  work.set_is_paused(state.get_phase() == pb::PHASE_PAUSED);
   work.set_has_unfinished_job(has_unfinished_job(state));
   if (state.is_job_provisional()) {
     work.set_first_provisional_index(state.get_term().branch_origin().log_index() + 1);
