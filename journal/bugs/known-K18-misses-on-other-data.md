@@ -17,6 +17,6 @@ four of them from a new generator, all kept 100% or more. Of eight `click_farm` 
 keeps 96.7%: the sample's best rate and initial accumulator are too high for its next hour. Fixing the
 accumulator repairs that seed and [breaks two others](known-K16-predicted-clicks-on-drifting-logs.md). Searching on all rows gives that seed 98.1%, but
 misses the drift of another, which falls from 105.5% to 91.6%. A prior four times as strong gives it 98.0%, and makes six of the other seven
-worse. Neither was kept.
+worse. Converting the searched accumulator into a lower rate gives it 100.1%, and makes all seven worse. None was kept.
 
 **Cost:** none.

@@ -4,6 +4,7 @@ A job of 800,000 rows is sequential, so its result is the same in every run.
 """
 
 import json
+import os
 import subprocess
 
 import numpy as np
@@ -46,10 +47,17 @@ def test_lr_keeps_the_sequential_gain_on_a_drifting_log_with_rare_clicks(tmp_pat
     assert kept_share >= 0.98
 
 
-@pytest.mark.parametrize("row_count", [800_000, pytest.param(900_000, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError,
-    reason="the sample has too few clicks to show the factors' best rate"))])
+@pytest.mark.parametrize("row_count", [800_000, 900_000])
 def test_fm_keeps_the_sequential_gain_on_pairwise_signal(tmp_path, row_count):
     kept_share, _ = compare_with_reference(tmp_path, "fm", "seed=1,interactions=1,click_rate=0.03",
                                            "0.05,1,0.06,16,0.01,0", row_count)
+    assert kept_share >= 0.98
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/known-K17-fm-misses-its-targets.md")
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="trains twice on 1.5M rows")
+def test_fm_keeps_the_sequential_gain_on_a_drifting_log(tmp_path):
+    kept_share, _ = compare_with_reference(tmp_path, "fm", f"seed=3,{CLICK_FARM},pairwise=1",
+                                           "0.05,1,0.06,16,0.01,0", 1_500_000)
     assert kept_share >= 0.98

@@ -42,15 +42,14 @@ size_t choose_sample_feature_count(const pb::Workload& workload) {
   const size_t max_feature_count = kMaxValueCount / workload.model().factor_count();
   if (model.has_real_labels()) return std::min(kLinearFeatureCount / 2, max_feature_count);
   const size_t feature_count = std::min(2 * kLinearFeatureCount, max_feature_count);
-  // Factors need twice as many rows of the rarer label. A small job can afford all its rows.
-  const double row_length = std::max(manifest.mean_feature_count(), 1.0);
-  const double sampled_row_count = static_cast<double>(feature_count) / row_length;
-  const auto input_row_count = static_cast<double>(manifest.estimated_row_count());
-  const size_t larger_count = 4 * feature_count;
-  const bool takes_all_rows = minority_fraction * sampled_row_count < 2 * kMinMinorityRowCount &&
-                              is_small_job(workload) && input_row_count > sampled_row_count &&
-                              input_row_count * row_length <= static_cast<double>(larger_count);
-  return takes_all_rows ? larger_count : feature_count;
+  // Factors need twice as many rows of the rarer label.
+  const double row_count =
+      static_cast<double>(feature_count) / std::max(manifest.mean_feature_count(), 1.0);
+  const bool needs_more_rows =
+      minority_fraction *
+      row_count<2 * kMinMinorityRowCount&& static_cast<double>(manifest.estimated_row_count())>
+          row_count;
+  return needs_more_rows ? 4 * feature_count : feature_count;
 }
 
 bool shares_files(const pb::Manifest& first, const pb::Manifest& second) {
