@@ -19,13 +19,12 @@ namespace {
 class StreamConverter {
  public:
   StreamConverter(const pb::InputFile& file, const TextHeader& header, const InputOptions& options,
-                  BinaryWriter& writer, TextReservoir* reservoir)
+                  BinaryWriter& writer)
       : file_(file),
         header_(header),
         options_(options),
         delimiter_(make_row_delimiter(options.schema, header)),
         writer_(writer),
-        reservoir_(reservoir),
         bad_row_budget_(options.max_bad_row_count) {}
 
   Status convert_rows(int thread_count) {
@@ -47,7 +46,6 @@ class StreamConverter {
     chunk_read_.wait(lock, [&] { return read_count_ == chunk_index; });
     Result<TextChunk> chunk = is_stream_ended_ ? TextChunk() : stream_->read_chunk();
     is_stream_ended_ = !chunk.ok() || chunk->get_text().empty();
-    if (reservoir_ != nullptr && !is_stream_ended_) reservoir_->add_chunk(chunk->get_text());
     ++read_count_;
     chunk_read_.notify_all();
     return chunk;
@@ -87,7 +85,6 @@ class StreamConverter {
   const InputOptions& options_;
   RowDelimiter delimiter_;
   BinaryWriter& writer_;
-  TextReservoir* reservoir_;
   uint64_t bad_row_budget_;
 
   std::mutex mutex_;
@@ -137,7 +134,7 @@ Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string&
 Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const TextHeader& header,
                                                 const InputOptions& options,
                                                 const std::string& scratch_directory,
-                                                int thread_count, TextReservoir* reservoir) {
+                                                int thread_count) {
   if (scratch_directory.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} cannot be split by byte range, and there is no scratch directory; run "
@@ -152,8 +149,7 @@ Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const
     ASSIGN_OR_RETURN(
         BinaryWriter writer,
         BinaryWriter::create(path, options.schema, object_store::redact_location(file.location())));
-    RETURN_IF_ERROR(
-        StreamConverter(file, header, options, writer, reservoir).convert_rows(thread_count));
+    RETURN_IF_ERROR(StreamConverter(file, header, options, writer).convert_rows(thread_count));
     RETURN_IF_ERROR(writer.finish());
   }
   ASSIGN_OR_RETURN(std::vector<pb::InputFile> files, list_input_files(path));

@@ -5,7 +5,7 @@
 
 #include "data/manifest.h"
 #include "data/parallel_scan.h"
-#include "data/text/text_samples.h"
+#include "data/text/text_header.h"
 #include "data/version_dependence.h"
 
 namespace spotps::data {
@@ -19,11 +19,10 @@ Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string&
 
 // Converts a text file that must be read sequentially, and returns the binary file. Its name in
 // scratch_directory is a hash of all that determines its contents, so an existing file is reused.
-// Bad rows stay in it as counts. options.schema must be resolved. The text is also passed to
-// reservoir, unless that is null.
+// Bad rows stay in it as counts. options.schema must be resolved.
 Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const TextHeader& header,
                                                 const InputOptions& options,
                                                 const std::string& scratch_directory,
-                                                int thread_count, TextReservoir* reservoir);
+                                                int thread_count);
 
 }  // namespace spotps::data

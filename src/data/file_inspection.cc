@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <set>
 
-#include "base/file_system.h"
 #include "data/conversion.h"
 #include "data/features/column_contract.h"
 #include "data/features/column_inheritance.h"
@@ -47,7 +46,6 @@ struct Candidate {
   SplittableFile result;
   TextHeader header;
   pb::InputSchema binary_schema;
-  TextReservoir reservoir;
   std::vector<std::optional<StoredKind>> column_kinds;  // As in ParquetHeader.
   uint64_t footer_byte_count = 0;
 
@@ -348,10 +346,9 @@ std::vector<const Candidate*> select_sample_files(const std::vector<Candidate>& 
   return selection;
 }
 
-// Conversion fills the reservoir of the other compressed files.
 Result<TextReservoir> read_reservoir(const Candidate& candidate, const pb::InputSchema& schema) {
   const pb::InputFile& file = candidate.result.file;
-  if (!file.is_compressed()) return candidate.reservoir;
+  if (!file.is_compressed()) return TextReservoir();
   TextReservoir reservoir;
   const auto add_chunk = [&](std::string_view text) { reservoir.add_chunk(text); };
   RETURN_IF_ERROR(read_first_chunks(candidate, schema, kReservoirSampleSize, add_chunk).status());
@@ -370,11 +367,14 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
     const Candidate& candidate = *selection[index];
     const pb::InputFile& file = candidate.result.file;
     ASSIGN_OR_RETURN(const TextReservoir reservoir, read_reservoir(candidate, options.schema));
-    ASSIGN_OR_RETURN(
-        TableSample part,
-        file.format() == pb::FORMAT_PARQUET
-            ? sample_parquet_cells(file, candidate.header.layout, options, size)
-            : sample_text_cells(file, candidate.header, options.schema, size, reservoir));
+    // A file that is converted anyway gets the column types of its uncompressed text.
+    const bool decompresses_file =
+        !file.is_compressed() && !options.is_scoring && file.format() == pb::FORMAT_CSV;
+    ASSIGN_OR_RETURN(TableSample part,
+                     file.format() == pb::FORMAT_PARQUET
+                         ? sample_parquet_cells(file, candidate.header.layout, options, size)
+                         : sample_text_cells(file, candidate.header, options.schema, size,
+                                             reservoir, decompresses_file));
     return base::Completion([&sample, &file, part = std::move(part)]() mutable {
       append_file_sample(object_store::redact_location(file.location()), std::move(part), sample);
       return Status();
@@ -407,17 +407,13 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
   }
   // Decompression is sequential within a file, and keeps about this many parsing threads busy.
   constexpr int kMaxThreadsPerFile = 8;
-  const std::vector<const Candidate*> sample_files = select_sample_files(candidates);
   const int cpu_count = base::get_cpu_count();
   return base::run_parallel_tasks(pending.size(), cpu_count, [&](uint64_t index) -> Status {
     SplittableFile& result = pending[index]->result;
-    const bool is_sampled = pending[index]->header.is_compressed &&
-                            std::ranges::binary_search(sample_files, pending[index]);
     const int thread_count = std::clamp<int>(cpu_count / pending.size(), 2, kMaxThreadsPerFile);
-    ASSIGN_OR_RETURN(
-        result.file,
-        convert_unsplittable_file(result.file, pending[index]->header, options, scratch_directory,
-                                  thread_count, is_sampled ? &pending[index]->reservoir : nullptr));
+    ASSIGN_OR_RETURN(result.file,
+                     convert_unsplittable_file(result.file, pending[index]->header, options,
+                                               scratch_directory, thread_count));
     pb::InputSchema schema;
     ASSIGN_OR_RETURN(
         const FileHeader header,
@@ -426,40 +422,6 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
     result.binary_row_count = header.row_count;
     return {};
   });
-}
-
-bool have_same_inferred_types(const pb::InputSchema& left, const pb::InputSchema& right) {
-  const auto serialize_type = [](pb::InferredColumn column) {
-    column.clear_depends_on_reading_version();  // It changes no key.
-    return column.SerializeAsString();
-  };
-  return std::ranges::equal(left.inferred_columns(), right.inferred_columns(), {}, serialize_type,
-                            serialize_type);
-}
-
-// Only conversion sees beyond the start of a compressed file. If what it finds changes a column's
-// type, the files are converted again.
-Status resolve_and_convert(std::vector<Candidate>& candidates, InputOptions& options,
-                           const std::string& scratch_directory) {
-  InputOptions revised_options = options;
-  RETURN_IF_ERROR(resolve_schema(candidates, options));
-  std::vector<Candidate> text_candidates = candidates;
-  RETURN_IF_ERROR(convert_candidates(candidates, options, scratch_directory));
-  bool has_new_samples = false;
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    has_new_samples |= !candidates[index].reservoir.get_windows().empty();
-    std::swap(text_candidates[index].reservoir, candidates[index].reservoir);
-  }
-  if (!has_new_samples || options.is_scoring) return {};
-  RETURN_IF_ERROR(resolve_schema(text_candidates, revised_options));
-  if (have_same_inferred_types(revised_options.schema, options.schema)) return {};
-  for (const Candidate& candidate : candidates) {
-    if (!candidate.result.file.is_converted()) continue;
-    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(candidate.result.file.location()));
-  }
-  options = std::move(revised_options);
-  candidates = std::move(text_candidates);
-  return convert_candidates(candidates, options, scratch_directory);
 }
 
 }  // namespace
@@ -472,7 +434,8 @@ Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
   RETURN_IF_ERROR(inspect_candidates(candidates, given_schema.format(), options));
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
-  RETURN_IF_ERROR(resolve_and_convert(candidates, options, scratch_directory));
+  RETURN_IF_ERROR(resolve_schema(candidates, options));
+  RETURN_IF_ERROR(convert_candidates(candidates, options, scratch_directory));
   std::vector<SplittableFile> files;
   for (Candidate& candidate : candidates) {
     candidate.result.layout = std::move(candidate.header.layout);

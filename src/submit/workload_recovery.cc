@@ -62,7 +62,7 @@ Result<pb::InputFile> convert_file_again(const pb::Manifest& manifest, int file_
   text_file.set_data_offset(header.text.data_offset);
   ASSIGN_OR_RETURN(pb::InputFile file,
                    data::convert_unsplittable_file(text_file, header.text, options,
-                                                   scratch_directory, thread_count, nullptr));
+                                                   scratch_directory, thread_count));
   ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
   ASSIGN_OR_RETURN(const pb::BinaryFooter footer, data::read_binary_footer(file, *source));
   const uint64_t first_position =

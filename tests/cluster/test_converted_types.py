@@ -1,6 +1,7 @@
 """Files that were converted separately have the keys of their text, or are refused."""
 
 import gzip
+import random
 
 import pytest
 
@@ -156,3 +157,19 @@ def test_night_without_values_keeps_the_checks_of_a_column(tmp_path, suffix):
 def test_rows_without_features_are_read(tmp_path):
     (tmp_path / "rows.svm").write_text("1\n0\n" * 100)
     assert sum(map(len, spotps.read_examples(str(tmp_path / "rows.svm")))) == 200
+
+
+def make_prices(row_count):
+    generator = random.Random(0)
+    return [round(generator.lognormvariate(0, 1), 2) for _ in range(row_count)]
+
+
+@pytest.mark.parametrize("make_cells", [
+    lambda: ["unknown"] * 40_000 + make_prices(360_000),
+    lambda: ["1.5", "1.6"] * 20_000 + ["2.0.1", "2.0.2"] * 180_000,
+    lambda: sorted(make_prices(400_000))], ids=["late_prices", "versions", "sorted_prices"])
+def test_compressed_file_has_the_sample_of_its_text(tmp_path, make_cells):
+    text = "label,padding,value\n" + "".join(f"1,{'x' * 60},{cell}\n" for cell in make_cells())
+    (tmp_path / "rows.csv").write_text(text)
+    (tmp_path / "rows.csv.gz").write_bytes(gzip.compress(text.encode(), compresslevel=1))
+    assert set(read_keys(tmp_path / "rows.csv.gz")) == set(read_keys(tmp_path / "rows.csv"))

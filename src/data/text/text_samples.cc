@@ -1,5 +1,7 @@
 #include "data/text/text_samples.h"
 
+#include <absl/functional/function_ref.h>
+
 #include "data/byte_stream.h"
 #include "data/text/row_splitter.h"
 #include "data/text/text_decoder.h"
@@ -10,6 +12,66 @@ namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
 constexpr uint64_t kMaxWindowCount = 8;
+
+// Returns the byte ranges that are sampled of a text whose rows take data_size bytes.
+std::vector<object_store::ByteRange> select_window_ranges(uint64_t data_offset, uint64_t data_size,
+                                                          uint64_t sample_size) {
+  const uint64_t window_count = data_size <= sample_size ? data_size > 0 : kMaxWindowCount;
+  std::vector<object_store::ByteRange> ranges;
+  for (uint64_t index = 0; index < window_count; ++index) {
+    const uint64_t size = std::min(data_size, sample_size / window_count);
+    const uint64_t offset = data_offset + (data_size - size) / (kMaxWindowCount - 1) * index;
+    ranges.push_back({offset, offset + size});
+  }
+  return ranges;
+}
+
+// A single window is the whole text.
+void remove_partial_lines(std::vector<std::string>& windows) {
+  if (windows.size() == 1) return;
+  for (size_t index = 0; index < windows.size(); ++index) {
+    std::string& text = windows[index];
+    text.resize(text.rfind('\n') + 1);
+    if (index > 0) text.erase(0, text.find('\n') + 1);
+  }
+}
+
+// Passes each chunk of a file's text and its offset to consume. Returns the text's size.
+Result<uint64_t> decompress_file(const pb::InputFile& file, object_store::ByteSource& source,
+                                 absl::FunctionRef<void(std::string_view, uint64_t)> consume) {
+  constexpr size_t kChunkSize = 1 << 20;
+  ASSIGN_OR_RETURN(const auto stream, ByteStream::open(file, source));
+  source.prefetch_ranges({{0, file.byte_count()}});
+  std::string chunk;
+  for (uint64_t offset = 0;; offset += kChunkSize) {
+    chunk.clear();
+    RETURN_IF_ERROR(stream->append_to(chunk, kChunkSize).status());
+    consume(chunk, offset);
+    if (chunk.size() < kChunkSize) return offset + chunk.size();
+  }
+}
+
+// Returns what read_windows does for the uncompressed file, whose size only a first pass can tell.
+Result<std::vector<std::string>> read_decompressed_windows(const pb::InputFile& file,
+                                                           object_store::ByteSource& source,
+                                                           const TextHeader& header,
+                                                           uint64_t sample_size) {
+  ASSIGN_OR_RETURN(const uint64_t text_size,
+                   decompress_file(file, source, [](std::string_view, uint64_t) {}));
+  const auto ranges = select_window_ranges(
+      header.data_offset, text_size - std::min(text_size, header.data_offset), sample_size);
+  std::vector<std::string> windows(ranges.size());
+  const auto fill_windows = [&](std::string_view chunk, uint64_t offset) {
+    for (size_t index = 0; index < ranges.size(); ++index) {
+      const uint64_t begin = std::max(ranges[index].begin, offset);
+      const uint64_t end = std::min(ranges[index].end, offset + chunk.size());
+      if (begin < end) windows[index] += chunk.substr(begin - offset, end - begin);
+    }
+  };
+  RETURN_IF_ERROR(decompress_file(file, source, fill_windows).status());
+  remove_partial_lines(windows);
+  return windows;
+}
 
 // Returns runs of whole lines.
 Result<std::vector<std::string>> read_windows(const pb::InputFile& file,
@@ -23,23 +85,15 @@ Result<std::vector<std::string>> read_windows(const pb::InputFile& file,
     if (text.size() == sample_size) text.resize(text.rfind('\n') + 1);
     return std::vector{std::move(text)};
   }
-  const uint64_t data_size = file.byte_count() - header.data_offset;
-  const bool is_whole_file = data_size <= sample_size;
-  std::vector<std::string> windows(is_whole_file ? data_size > 0 : kMaxWindowCount);
-  std::vector<object_store::ByteRange> ranges;
-  for (uint64_t index = 0; index < windows.size(); ++index) {
-    const uint64_t size = std::min(data_size, sample_size / windows.size());
-    const uint64_t offset = header.data_offset + (data_size - size) / (kMaxWindowCount - 1) * index;
-    ranges.push_back({offset, offset + size});
-  }
+  const auto ranges =
+      select_window_ranges(header.data_offset, file.byte_count() - header.data_offset, sample_size);
+  std::vector<std::string> windows(ranges.size());
   source.prefetch_ranges(ranges);
   for (uint64_t index = 0; index < windows.size(); ++index) {
-    std::string& text = windows[index];
-    text.resize(ranges[index].end - ranges[index].begin);
-    RETURN_IF_ERROR(source.read_at(ranges[index].begin, text));
-    if (!is_whole_file) text.resize(text.rfind('\n') + 1);
-    if (index > 0) text.erase(0, text.find('\n') + 1);
+    windows[index].resize(ranges[index].end - ranges[index].begin);
+    RETURN_IF_ERROR(source.read_at(ranges[index].begin, windows[index]));
   }
+  remove_partial_lines(windows);
   return windows;
 }
 
@@ -105,10 +159,12 @@ Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::Byte
 
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,
                                       const pb::InputSchema& schema, uint64_t sample_size,
-                                      const TextReservoir& reservoir) {
+                                      const TextReservoir& reservoir, bool decompresses_file) {
   ASSIGN_OR_RETURN(const auto source, open_input_file(file));
   ASSIGN_OR_RETURN(std::vector<std::string> windows,
-                   read_windows(file, *source, header, sample_size));
+                   header.is_compressed && decompresses_file
+                       ? read_decompressed_windows(file, *source, header, sample_size)
+                       : read_windows(file, *source, header, sample_size));
   std::ranges::copy(reservoir.get_windows(), std::back_inserter(windows));
   NameList names = header.layout.column_names();
   if (names.empty()) {

@@ -31,9 +31,10 @@ Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::Byte
                                    const TextHeader& header, const pb::InputSchema& schema,
                                    uint64_t sample_size);
 
-// Also samples the windows of reservoir.
+// Also samples the windows of reservoir. If decompresses_file is set, a compressed file is
+// decompressed twice to its end, and has the sample of its uncompressed text.
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,
                                       const pb::InputSchema& schema, uint64_t sample_size,
-                                      const TextReservoir& reservoir);
+                                      const TextReservoir& reservoir, bool decompresses_file);
 
 }  // namespace spotps::data
