@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cli/command.h"
 #include "cli/run_options.h"
@@ -90,7 +91,17 @@ Status cancel_job(const CancelOptions& options) {
                     client::get_phase_name(job.phase()));
 }
 
+size_t count_target_machines(const pb::JobStatus& status) {
+  std::set<std::string_view> machines;
+  for (const pb::ServerStatus& server : status.servers()) {
+    if (server.state() == "live" || server.state() == "evicted") machines.insert(server.machine());
+  }
+  return machines.size();
+}
+
 Status wait_until_drained(client::OperatorClient& client, const DrainOptions& options) {
+  // Servers count as lost for a moment after a failover.
+  base::Duration shortage_duration{};
   for (int64_t logged_replica_count = -1;;) {
     ASSIGN_OR_RETURN(const pb::JobStatus status, client.fetch_status(false, options.get_timeout()));
     const auto server =
@@ -103,6 +114,16 @@ Status wait_until_drained(client::OperatorClient& client, const DrainOptions& op
     if (server->state() == "live" || server->state() == "evicted") {
       return make_error(ErrorCode::kAborted, "{} restarted, which ended its drain",
                         options.server_name);
+    }
+    const size_t machine_count = count_target_machines(status);
+    shortage_duration = machine_count < protocol::kReplicaCount
+                            ? shortage_duration + rpc::kPollInterval
+                            : base::Duration::zero();
+    if (shortage_duration >= rpc::kReassignmentDeadline) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} must keep running: other live servers remain on {} machine, and {} are "
+                        "required. Its drain continues once a server starts",
+                        options.server_name, machine_count, protocol::kReplicaCount);
     }
     if (std::exchange(logged_replica_count, server->replica_count()) != server->replica_count()) {
       spdlog::info("{} is {} and has {} replicas; {} shards are under-replicated",

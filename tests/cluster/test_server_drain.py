@@ -45,6 +45,22 @@ def test_drain_of_an_evicted_server_returns(group):
     group.check_job_finishes()
 
 
+def test_drain_that_loses_its_target_fails_with_the_reason(group, tmp_path):
+    group.start_servers("ab")
+    group.start_servers("c", environment={
+        "LD_PRELOAD": str(SPOTPS_BINARY.parent / "libdisk_faults.so"),
+        "DISK_FAULT_DIRECTORY": str(tmp_path)})
+    group.start_integer_job()
+    group.worker.kill()
+    (tmp_path / "hang").touch()  # No moved replica is synced there.
+    assert group.run_command("drain-server", "--no-wait", "a").returncode == 0
+    group.kill_servers("c")
+    drain = drain_server(group, "a")
+    assert drain.wait_for_exit() == 1 and "remain on 1 machine" in drain.read_log()
+    group.start_servers("c", environment=None)
+    drain_server(group, "a").wait_for_success()
+
+
 def test_drain_in_a_sealed_job_moves_the_replicas(group):
     group.start_servers("abc")
     seal_job_without_submitter(group)
