@@ -5,7 +5,7 @@
 - **Area:** Reassignment
 - **Found by:** the tester of the history
 - **Test:** `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time`, `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time` (with SPOTPS_LONG_TESTS=1), `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd)
-- **Known issue:** Losing the reader of a long remote zstd frame stops the job while the frame is read again, if there is no second worker or its standby has a slower link than the reader.
+- **Known issue:** Losing the reader of a long remote zstd frame stops the job while the frame is read again, if there is no second worker or its standby lags, as it does on a slower link or soon after its start.
 
 A remote compressed file had no seek points, so the next reader decoded it from its first byte: 23 to 26 s for 55%
 of 7.8 GB. A reader now records a point every 64 MiB of text: the row, bad row and line counts, and the decompressor's
@@ -35,6 +35,7 @@ wait for its standby, since one worker with a slow link would then delay a job w
 **Still open:** without a second worker the frame is read from its start, and a standby with a slower link must first read the rest.
 In the first case only the lost process had the decoder's state, which libzstd cannot export.
 In the second, the reader would have to wait for its standby, so that one slow worker would set the job's speed.
+A kill at 20% of 106 MB on a shared link of 6 MB/s, seconds after the standby's start, stopped commits for 2.9, 4.7, 10.7 and 15.1 s.
 [Runs of the default length](zstd-takeover-slow-with-default-runs.md) needed a fix of their own.
 
 The gzip test's first object had 21 MB of text, less than one interval; it now has 200 MB and the same limit.

@@ -187,18 +187,20 @@ def test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time(
     assert time.monotonic() < deadline
 
 
-@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-def test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_loss(
-        server, start_job):  # noqa: F811
+def put_random_object(storage_server, compress, row_count):
+    """Stores about 212 bytes for each row."""
     generator = random.Random(1)
-    server.put_object("/bucket/clicks", compress_with_zstd(b"".join(
+    storage_server.put_object("/bucket/clicks", compress(b"".join(
         f"{row % 2} {row % 50_000}:1 # {generator.randbytes(200).hex()}\n".encode()
-        for row in range(1_000_000))))
-    train = start_job("--order", "time")
-    limit_total_rate(server, 6e6)
+        for row in range(row_count))))
+
+
+def check_commits_after_loss(storage_server, train, loss_fraction):
+    """Kills the reader among three workers on a slow link, once progress exceeds loss_fraction."""
+    limit_total_rate(storage_server, 6e6)
     workers = {f"worker-{index}": train.start_workers(1, "--name", f"worker-{index}")[0]
                for index in range(3)}
-    status = train.wait_for_status(lambda status: status["progress_fraction"] > 0.4)
+    status = train.wait_for_status(lambda status: status["progress_fraction"] > loss_fraction)
     reader = max(status["workers"], key=lambda worker: worker["committed_unit_count"])
     workers[reader["name"]].kill()
     train.start_workers(1)
@@ -206,6 +208,27 @@ def test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_l
         deadline = time.monotonic() + MAX_REASSIGNMENT_SECONDS
         status = train.wait_for_status(lambda status: status["progress_fraction"] > progress)
         assert time.monotonic() < deadline
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
+def test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_loss(
+        server, start_job):  # noqa: F811
+    put_random_object(server, compress_with_zstd, 1_000_000)
+    check_commits_after_loss(server, start_job("--order", "time"), 0.4)
+
+
+def compress_in_short_frames(text):
+    frame_size = 4_000_001
+    return b"".join(compress_with_zstd(text[offset:offset + frame_size])
+                    for offset in range(0, len(text), frame_size))
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
+@pytest.mark.parametrize("compress", [compress_in_short_frames, compress_with_gzip])
+def test_takeover_from_a_seek_point_on_a_shared_link_commits_in_time(
+        server, start_job, compress):  # noqa: F811
+    put_random_object(server, compress, 500_000)
+    check_commits_after_loss(server, start_job("--order", "time"), 0.2)
 
 
 @pytest.mark.parametrize("compress, lost_index, commit_count", [

@@ -19,8 +19,10 @@ constexpr uint64_t kTailDivisor = 20;
 // A pass from a seek point requests this much at a time, once it has used the estimated bytes.
 constexpr uint64_t kReadAheadSize = 2 << 20;
 constexpr uint64_t kMinPacedFileSize = 32 << 20;
-// Of reading time within a zstd frame. A standby repeats what was read after the last point.
+// Of reading time, in time order. The next reader repeats what was read after the last point.
 constexpr std::chrono::seconds kFramePointInterval(1);
+// Of stored bytes in a paced pass. Unlike those of gzip, zstd's points hold no decoder state.
+constexpr uint64_t kZstdPointDistance = 1 << 20;
 
 RowDelimiter make_file_delimiter(const OpenFile& file) {
   return make_row_delimiter(
@@ -109,6 +111,8 @@ class CompressedReader final : public FileReader {
     bool is_point_used = false;
     uint64_t text_size = 0;  // Decoded since point.
     std::chrono::steady_clock::duration point_frame_time{0};
+    std::chrono::steady_clock::duration read_time{0};  // Since point.
+    uint64_t stored_size = 0;                          // Consumed since point.
   };
 
   Result<uint64_t> find_row(uint64_t position) {
@@ -175,6 +179,8 @@ class CompressedReader final : public FileReader {
 
   bool is_point_due() const {
     return pass_.text_size >= kSeekPointInterval ||
+           (is_paced_ && pass_.read_time >= kFramePointInterval) ||
+           (is_paced_ && pass_.stream->is_zstd() && pass_.stored_size >= kZstdPointDistance) ||
            (file_.options.seek_index->allows_standby_decoder() && pass_.stream->is_zstd() &&
             pass_.stream->get_frame_time() / kFramePointInterval !=
                 pass_.point_frame_time / kFramePointInterval);
@@ -188,7 +194,8 @@ class CompressedReader final : public FileReader {
     if (paced_source_) paced_source_->set_has_standby(point->stream().is_slow_to_resume());
     pass_.point = std::move(point);
     pass_.is_point_used = false;
-    pass_.text_size = 0;
+    pass_.text_size = pass_.stored_size = 0;
+    pass_.read_time = {};
     pass_.point_frame_time = pass_.stream->get_frame_time();
   }
 
@@ -203,12 +210,11 @@ class CompressedReader final : public FileReader {
     return standby_stream_ ? standby_stream_->get_stored_offset() : point->stream().stored_offset();
   }
 
-  // Paces a pass from point, which may be null, if a standby may have to follow it.
+  // Paces a pass from point, which may be null, over a large file in time order.
   void start_prefetch(const SeekIndex::Point& point) {
     const uint64_t offset = claim_start_offset(point);
     is_paced_ = has_seek_points() && file_.options.seek_index->allows_standby_decoder() &&
-                file_.entry.byte_count() >= kMinPacedFileSize && byte_ranges_.size() == 1 &&
-                (!point || standby_stream_);
+                file_.entry.byte_count() >= kMinPacedFileSize && byte_ranges_.size() == 1;
     if (!is_paced_) return prefetch_bytes(offset);
     pass_ = {};
     paced_source_.emplace(*file_.source, object_store::ByteRange{offset, byte_ranges_[0].end});
@@ -247,8 +253,6 @@ class CompressedReader final : public FileReader {
     pass_ = {};
     ASSIGN_OR_RETURN(pass_.stream, ChunkStream::open(file_.entry, get_source(),
                                                      file_.entry.data_offset(), delimiter_));
-    // Only the first bytes show that the file needs no standby decoder.
-    if (is_paced_ && !pass_.stream->is_zstd()) prefetch_bytes(0);
     return {};
   }
 
@@ -261,7 +265,11 @@ class CompressedReader final : public FileReader {
       file_.options.seek_index->record_large_zstd_file();
     if (has_seek_points() && is_point_due()) record_point();
     if (pass_.is_resumed) prefetch_next_bytes(pass_.stream->get_stored_offset());
+    const uint64_t start_offset = pass_.stream->get_stored_offset();
+    const auto start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(const TextChunk chunk, pass_.stream->read_chunk());
+    pass_.read_time += std::chrono::steady_clock::now() - start_time;
+    pass_.stored_size += pass_.stream->get_stored_offset() - start_offset;
     pass_.text_size += chunk.get_text().size();
     pass_.is_finished = chunk.get_text().empty();
     const auto store_batch = [&](const ExampleBatch& batch) {
