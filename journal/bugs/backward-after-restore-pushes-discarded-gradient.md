@@ -9,12 +9,12 @@
 As in adversarial training: backward, save, `zero_grad()`, backward, restore, backward. The row got 11 instead of 3, as in 0.3.0. The direction of the
 placeholder's gradient could name only the passes between two resets, and any mixture selected all.
 
-**Fix:** each backward pass sets its own element of that gradient, its flag, and is pushed if the flag is set at the unit's end. Zeroing, copying and adding
+**Fix:** each backward pass sets its own element of that gradient, its flag, and is pushed if the flag is set at the unit's end. Copying and adding
 need no hooks. The other elements are -0.0, so a flag survives an underflow; with negative flags among +0.0, the random test lost passes in a sum.
-A threshold such as `grad[grad.abs() < 1e-3] = 0` gives the bytes of a reset, so zeros that `zero_()` did not write count as one only if `Dense` has no gradient either.
+Reading other zeros as a reset [lost gradients](gradient-compression-drops-passes.md), and was undone.
 
 Scaling and clipping do not reach the rows, as in 0.3.0. Reading a flag as a coefficient was rejected: `grad /= grad.norm()` would multiply the rows by 1e18.
 The test compares with `torch.nn.Embedding`, and passes with PyTorch 1.13 and 2.10.
 
-**Cost:** the placeholder has 256 values instead of 4, and each pass over a retained graph keeps its own gradient. After 255 passes in one unit the flags
-are reused, so a restored copy may include discarded passes; resets stay exact. [Noise](noise-restores-discarded-gradient.md) sets all flags.
+**Cost:** the placeholder has 512 values instead of 4, and each pass over a retained graph keeps its own gradient. After 128 passes in one unit the flags
+may be reused, so a restored copy may include discarded passes; resets stay exact. [Noise](noise-restores-discarded-gradient.md) sets all flags.

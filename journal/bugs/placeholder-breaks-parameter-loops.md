@@ -9,7 +9,7 @@
 Programs of 0.3.0 failed with [the parameter that freezes an embedding](frozen-embedding-is-trained.md). It was empty, so the maximum in `clip_grad_norm_`
 raised and a mean in a penalty was NaN. It was also missing from `state_dict()`, where programs look up the names of `named_parameters()`. No release had this bug.
 
-**Fix:** it is an ordinary parameter with 2 × 128 values. Each unit starts with zeros and no gradient, so it adds nothing to a penalty or a norm.
+**Fix:** it is an ordinary parameter with 2 × 256 values. Each unit starts with zeros and no gradient, so it adds nothing to a penalty or a norm.
 It first had one value, whose `std()` is NaN and raises in `backward`.
 `load_state_dict` does not require it.
 

@@ -120,7 +120,10 @@ def test_embedding_has_the_gradient_of_a_local_one(tmp_path):
 
 
 @pytest.mark.parametrize("set_to_none", [False, True])
-def test_saved_gradients_are_restored_after_zero_grad(tmp_path, set_to_none):
+@pytest.mark.parametrize("adds_zero", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/noise-restores-discarded-gradient.md"))])
+def test_saved_gradients_are_restored_after_zero_grad(tmp_path, set_to_none, adds_zero):
     restored_weights = [(1, 2, 4), (1,), (2,), (4,)]
     network = torch.nn.ModuleList(spotps_torch.Embedding(f"rows{index}", 1, optimizer="add")
                                   for index in range(len(restored_weights)))
@@ -133,7 +136,8 @@ def test_saved_gradients_are_restored_after_zero_grad(tmp_path, set_to_none):
                 module.zero_grad(set_to_none=set_to_none)
                 (weight * module(IDS)).sum().backward()
                 gradients[weight] = parameter.grad.clone()
-            parameter.grad = sum(gradients[weight] for weight in weights)
+            terms = [gradients[weight] for weight in weights]
+            parameter.grad = sum(terms) if adds_zero else sum(terms[1:], terms[0])
 
     model = train_network(network, tmp_path / "out", restore_gradients)
     assert [model[module.table].lookup([0]).item() for module in network] == [7, 1, 2, 4]

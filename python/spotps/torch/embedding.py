@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -48,7 +48,6 @@ class SparseModule(TableModule):
     _optimizer = "damped-adagrad"
     _options: dict[str, Any] = {}
     _gradients: RowGradients | None = None
-    _dense_parameters: Sequence[torch.Tensor] = ()  # Of the network, during a unit.
 
     def __init__(self, table: str, dimension: int | None = None, *,
                  optimizer: str = "damped-adagrad", **options: Any) -> None:
@@ -78,7 +77,7 @@ class SparseModule(TableModule):
         placeholder.data.zero_()
         placeholder.grad = None
         if placeholder.requires_grad:
-            self._gradients = RowGradients(placeholder, self._dense_parameters)
+            self._gradients = RowGradients(placeholder)
 
     def detach_source(self) -> None:
         super().detach_source()
@@ -86,7 +85,6 @@ class SparseModule(TableModule):
             self._gradients.remove_hooks()
             self._gradients = None
         self._lookups = []
-        self._dense_parameters = ()
 
     def buffer_updates(self, unit: Unit) -> None:
         if self._gradients is not None and self._gradients.has_assigned_gradient():
@@ -130,7 +128,7 @@ class SparseModule(TableModule):
         placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
         if not torch.is_grad_enabled() or not placeholder.requires_grad:
             return output
-        self._gradients = self._gradients or RowGradients(placeholder, self._dense_parameters)
+        self._gradients = self._gradients or RowGradients(placeholder)
         return self._gradients.track_rows(id(lookup), output)
 
     def _add_placeholder(self) -> None:

@@ -10,7 +10,6 @@ import torch
 from spotps.cluster import Table
 from spotps.model import Model
 from spotps.torch.dense import Dense
-from spotps.torch.embedding import SparseModule
 from spotps.torch.table_module import TableModule, list_stored_parameters
 from spotps.unit import Unit
 
@@ -64,7 +63,6 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
     modules = list_table_modules(network)
     check_parameters_are_stored(network, modules)
     unstored_names = list_unstored_statistics(network, modules)
-    dense_parameters = tuple(list_stored_parameters(network).values())
     rows = unit.pull_tables({module.table: keys for module in modules
                              if (keys := module.list_known_keys(unit)) is not None})
     with contextlib.ExitStack() as cleanup:
@@ -74,8 +72,6 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
             network.eval()
         for module in modules:
             cleanup.callback(module.detach_source)
-            if isinstance(module, SparseModule):
-                module._dense_parameters = dense_parameters
             module.attach_unit(unit, rows)
         yield
         if not unit.is_validation:

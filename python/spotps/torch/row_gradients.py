@@ -4,10 +4,9 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import itertools
 import threading
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,8 +14,9 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+FLAG_COUNT = 256
 # Initializers such as xavier_uniform_ require two dimensions, and std two values in each.
-PLACEHOLDER_SHAPE = (2, 128)
+PLACEHOLDER_SHAPE = (2, FLAG_COUNT)
 # It adds nothing to a norm, and its own norm is not 0 in float32, so a program can divide by that.
 PLACEHOLDER_GRADIENT = 1e-18
 
@@ -28,23 +28,20 @@ class LookupGradient:
     flag_index: int = 0  # Of its backward pass, once it is accumulated.
 
 
-def read_flags(gradient: torch.Tensor) -> NDArray[np.bool_]:
-    """Returns which elements differ from the first, which no backward pass sets.
+def make_empty_gradient() -> torch.Tensor:
+    """Returns unset flags, which are -0.0, alternating with guards, which are 0.0."""
+    return torch.from_numpy(np.tile([-0.0, 0.0], FLAG_COUNT).reshape(PLACEHOLDER_SHAPE))
 
-    The others are -0.0, so a flag that underflows to 0.0 stays set, also in a sum.
+
+def read_flags(gradient: torch.Tensor) -> NDArray[np.bool_]:
+    """Returns which flags are set. One that underflows or is overwritten with 0.0 stays set.
+
+    Backward passes, copies, sums and scaling change neither flag 0 nor a guard. After a function
+    that does, no pass is known to be discarded, so all flags count as set.
     """
     values = gradient.detach().cpu().double().numpy().ravel()
-    return np.asarray((values != values[0]) | (np.signbit(values) != np.signbit(values[0])))
-
-
-def is_normalized(gradient: torch.Tensor) -> bool:
-    return bool(np.signbit(gradient.flatten()[0].item()))
-
-
-def normalize_zeros(gradient: torch.Tensor | None) -> None:
-    """Makes unset flags -0.0 again after the program has written 0.0."""
-    if gradient is not None and not is_normalized(gradient):
-        gradient.data[gradient == 0] *= -1
+    flags, guards = (values[::2] != 0) | ~np.signbit(values[::2]), values[1::2]
+    return np.asarray(flags | (flags[0] or guards.any() or np.signbit(guards).any()))
 
 
 class ReportGradient(torch.autograd.Function):
@@ -70,7 +67,8 @@ class ObservedZero:
 
     def __call__(self) -> torch.Tensor:
         self._callback()
-        return self._tensor.fill_(-0.0)
+        self._tensor.detach().copy_(make_empty_gradient())
+        return self._tensor
 
     def __reduce__(self) -> tuple[Any, ...]:
         return getattr, (self._tensor.detach(), "zero_")
@@ -80,26 +78,25 @@ class RowGradients:
     """The gradients of one unit's lookups. They accumulate and are discarded with placeholder.grad.
 
     Each backward pass sets its own element of placeholder.grad, its flag, and its gradients count
-    while that is set. So they follow any way to zero, copy, restore or add gradients. Flags are
-    reused cyclically.
+    while that is set. So they follow a gradient that is copied, restored or added. Flags are reused
+    cyclically.
 
-    placeholder must require a gradient. dense_parameters are the network's stored parameters.
+    placeholder must require a gradient.
     """
 
-    def __init__(self, placeholder: torch.Tensor, dense_parameters: Sequence[torch.Tensor]) -> None:
+    def __init__(self, placeholder: torch.Tensor) -> None:
         self._placeholder = placeholder
-        self._dense_parameters = dense_parameters
         self._lock = threading.Lock()  # Backward passes can be concurrent.
-        self._flag_indexes = itertools.cycle(range(1, placeholder.numel()))
+        self._last_flag_index = 0
         self._running_pass = threading.local()
         # Autograd owns these, and releases them when their pass ends, also with an exception.
         self._pending_gradients: list[weakref.ref[LookupGradient]] = []
         self._accumulated_gradients: list[LookupGradient] = []
-        self._accumulated_flags = np.zeros(placeholder.numel(), bool)
         # The gradients that placeholder.grad stood for when it had _selected_flags.
         self._selected_gradients: list[LookupGradient] = []
-        self._selected_flags = np.zeros(placeholder.numel(), bool)
+        self._selected_flags = np.zeros(FLAG_COUNT, bool)
         self._has_computed = False
+        self._has_accumulated = False
         self._accumulator: Any = None
         self._cleanup = contextlib.ExitStack()
         self._cleanup.enter_context(placeholder.register_hook(self._prepare_accumulation))
@@ -116,9 +113,6 @@ class RowGradients:
         output_node: Any = output.grad_fn
         accumulator = output_node.next_functions[0][0]
         with self._lock:
-            self._select_gradients(self._dense_parameters)
-            if not self._selected_gradients:
-                normalize_zeros(self._placeholder.grad)
             if accumulator is not self._accumulator:
                 self._accumulator = accumulator
                 self._cleanup.enter_context(accumulator.register_hook(self._accumulate_gradients))
@@ -126,7 +120,7 @@ class RowGradients:
 
     def get_sums(self) -> dict[int, torch.Tensor]:
         """Returns the gradients that placeholder.grad stands for, by the ID of the lookup."""
-        self._select_gradients(self._dense_parameters)
+        self._select_gradients()
         sums: dict[int, torch.Tensor] = {}
         for gradient in self._selected_gradients:
             total = sums.get(gradient.lookup_id)
@@ -135,14 +129,11 @@ class RowGradients:
 
     def has_assigned_gradient(self) -> bool:
         """Whether placeholder.grad stems from torch.autograd.grad(), which returns no rows."""
-        return (self._has_computed and not self._accumulated_flags.any()
+        return (self._has_computed and not self._has_accumulated
                 and self._placeholder.grad is not None)
 
-    def _select_gradients(self, dense_parameters: Sequence[torch.Tensor]) -> None:
-        """Applies the program's changes of placeholder.grad to _selected_gradients.
-
-        A threshold writes 0.0 as a reset does, but leaves dense_parameters a gradient.
-        """
+    def _select_gradients(self) -> None:
+        """Applies the program's changes of placeholder.grad to _selected_gradients."""
         if self._placeholder.grad is None:
             self._clear_selection()
             return
@@ -150,14 +141,8 @@ class RowGradients:
         if np.array_equal(flags, self._selected_flags):
             return
         self._selected_flags = flags
-        if not (flags & self._accumulated_flags).any() and self._placeholder.grad.any():
-            # The program has replaced the gradient, so no pass is known to be discarded.
-            self._selected_gradients = list(self._accumulated_gradients)
-        elif flags.any() or is_normalized(self._placeholder.grad) or not any(
-                parameter.grad is not None and parameter.grad.to_dense().any()
-                for parameter in dense_parameters):
-            self._selected_gradients = [gradient for gradient in self._accumulated_gradients
-                                        if flags[gradient.flag_index]]
+        self._selected_gradients = [gradient for gradient in self._accumulated_gradients
+                                    if flags[gradient.flag_index]]
 
     def _clear_selection(self) -> None:
         self._selected_gradients = []
@@ -174,18 +159,22 @@ class RowGradients:
 
     def _prepare_accumulation(self, gradient: torch.Tensor) -> torch.Tensor:
         with self._lock:
-            # The dense gradients may already include this pass.
-            self._select_gradients(())
-            flag_index = self._running_pass.flag_index = next(self._flag_indexes)
-            normalize_zeros(self._placeholder.grad)
-        values = np.full(gradient.shape, -0.0)
-        values.flat[flag_index] = max(PLACEHOLDER_GRADIENT, torch.finfo(gradient.dtype).tiny)
-        return torch.from_numpy(values).to(gradient)
+            self._select_gradients()
+            if self._selected_flags[0] and self._placeholder.grad is not None:
+                self._placeholder.grad.data.add_(0.0)  # Sets all flags; this pass resets guards.
+            # A gradient with all flags would not show that the program adds a saved one.
+            if self._selected_flags.sum() < FLAG_COUNT // 2:
+                self._last_flag_index = self._last_flag_index % (FLAG_COUNT - 1) + 1
+            flag_index = self._running_pass.flag_index = self._last_flag_index
+        values = make_empty_gradient()
+        values.view(-1, 2)[flag_index, 0] = max(PLACEHOLDER_GRADIENT,
+                                                torch.finfo(gradient.dtype).tiny)
+        return values.to(gradient)
 
     def _accumulate_gradients(self, *_: Any) -> None:
         with self._lock:
             flag_index = self._running_pass.flag_index
-            self._accumulated_flags[flag_index] = self._selected_flags[flag_index] = True
+            self._has_accumulated = self._selected_flags[flag_index] = True
             for reference in self._pending_gradients:
                 if (gradient := reference()) is not None:
                     gradient.flag_index = flag_index
@@ -193,7 +182,7 @@ class RowGradients:
                     self._selected_gradients.append(gradient)
             self._pending_gradients.clear()
         if self._placeholder.grad is not None:
-            # zero_grad() has no hook, and that of a submodule leaves the dense gradients.
+            # zero_grad() has no hook, and a threshold writes the same zeros.
             attributes = vars(self._placeholder.grad)
             attributes["zero_"] = ObservedZero(self._placeholder.grad, self._clear_selection)
             self._cleanup.callback(attributes.pop, "zero_", None)
