@@ -42,11 +42,7 @@ uint64_t measure_free_memory(bool trims_heap) {
 // Each arena of malloc reserves 64 MiB of address space when a new thread first allocates, and its
 // peak size counts against RLIMIT_DATA even after a trim.
 void limit_heap_arenas() {
-  for (const int resource : {RLIMIT_AS, RLIMIT_DATA}) {
-    rlimit limit{};
-    if (getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY)
-      mallopt(M_ARENA_MAX, 1);
-  }
+  if (base::has_address_space_limit()) mallopt(M_ARENA_MAX, 1);
 }
 
 // Each thread has 3 file descriptors.

@@ -154,7 +154,8 @@ class FuzzedServer : public server::ServerFixture {
     protocol::BlockHeader header;
     header.table = input_.read_integer() % (kTables.size() + 1);
     header.key_count = input_.read_integer();
-    header.operation = static_cast<protocol::Operation>(input_.read_integer() % 10);
+    constexpr int kOperationCount = static_cast<int>(protocol::Operation::kRenew) + 1;
+    header.operation = static_cast<protocol::Operation>(input_.read_integer() % kOperationCount);
     header.precision = static_cast<protocol::Precision>(input_.read_integer() % 3);
     header.extra_bit_count = input_.read_integer() % 5 * 8;
     header.row_bytes = input_.read_integer();
@@ -167,6 +168,7 @@ class FuzzedServer : public server::ServerFixture {
         header.row_bytes = protocol::get_compact_row_bytes(
             header.operation, header.precision, layout.dimension - 1, layout.has_metadata);
       }
+      if (header.operation == protocol::Operation::kRenew) header.row_bytes = sizeof(float);
       if (protocol::is_read(header.operation)) header.row_bytes = 0;
     }
     return header;

@@ -66,6 +66,28 @@ TEST(SliceTest, RoundTripsKeysOfEveryWidthAndCount) {
   }
 }
 
+TEST(SliceTest, RoundTripsRenewalsAndRefusesTheNextOperation) {
+  std::mt19937_64 generator(4);
+  for (size_t key_count = 1; key_count <= 100; ++key_count) {
+    std::vector<uint64_t> keys(key_count);
+    for (uint64_t& key : keys) key = generator();
+    std::ranges::sort(keys, {}, hash_key);
+    std::vector<float> counts(key_count);
+    for (float& count : counts) count = static_cast<float>(generator() % 1000);
+    const auto values = as_bytes(std::span(counts));
+
+    const base::Buffer bytes = encode_slice(0, 0, Operation::kRenew, keys, values);
+    ASSERT_TRUE(is_intact(bytes));
+    const Slice slice = decode_slices(bytes)->front();
+    const Block& block = slice.blocks.at(0);
+    EXPECT_EQ(block.operation, Operation::kRenew);
+    EXPECT_EQ(decode_keys(block), keys);
+    EXPECT_TRUE(std::ranges::equal(block.get_values(), values));
+    const auto next_operation = static_cast<Operation>(static_cast<int>(Operation::kRenew) + 1);
+    EXPECT_FALSE(is_intact(encode_slice(0, 0, next_operation, keys, values)));
+  }
+}
+
 TEST(SliceTest, DecodesExtremeAndClusteredHashesInBatchesUpToALimit) {
   std::mt19937_64 generator(3);
   std::vector<uint64_t> hashes = {0, 0, 1, UINT32_MAX, UINT64_MAX - 1, UINT64_MAX};
