@@ -9,8 +9,8 @@
 Parquet stores a duration as a plain integer, and only Arrow's serialized schema has its unit. No model knew it, so `Predictor` refused a `timedelta`, and took a
 `numpy.timedelta64` of another unit for another value.
 
-**Fix:** planning reads the unit, the column's profile stores it, and `Predictor` converts both types. A released model gains it in its first warm start; until
-then a `timedelta64` is its count, since refusing it would break programs with columns of nanoseconds.
+**Fix:** planning reads the unit, the column's profile stores it, and `Predictor` converts both types. A released model [never gains it](old-model-adopts-other-duration-unit.md);
+there a `timedelta64` is its count, since refusing it would break programs with columns of nanoseconds.
 
 The reader converts each file's counts to that unit, which for a new column is the finest in the sample. A file that was converted with another unit is refused.
 One unit for all models was rejected: it would change released keys, and separate a duration from its count in CSV.

@@ -1,9 +1,13 @@
 #include "arrow_module/column_description.h"
 
+#include <arrow/extension_type.h>
+#include <arrow/io/memory.h>
+#include <arrow/ipc/dictionary.h>
+#include <arrow/ipc/reader.h>
 #include <arrow/type.h>
+#include <arrow/util/base64.h>
 #include <arrow/util/key_value_metadata.h>
-#include <parquet/arrow/schema.h>
-#include <parquet/properties.h>
+#include <parquet/exception.h>
 #include <parquet/schema.h>
 
 #include <nlohmann/json.hpp>
@@ -121,6 +125,24 @@ int find_largest_group(const parquet::FileMetaData& metadata) {
   return largest_index;
 }
 
+// Appends the unit in nanoseconds of each leaf of type, or 0 if it is no duration.
+void append_duration_units(const arrow::DataType& type, std::vector<uint32_t>& units) {
+  constexpr uint32_t kUnits[] = {1'000'000'000, 1'000'000, 1000, 1};  // By arrow::TimeUnit.
+  switch (type.id()) {
+    case arrow::Type::DURATION:
+      return units.push_back(kUnits[static_cast<const arrow::DurationType&>(type).unit()]);
+    case arrow::Type::DICTIONARY:
+      return append_duration_units(*static_cast<const arrow::DictionaryType&>(type).value_type(),
+                                   units);
+    case arrow::Type::EXTENSION:
+      return append_duration_units(*static_cast<const arrow::ExtensionType&>(type).storage_type(),
+                                   units);
+    default:
+      if (type.num_fields() == 0) units.push_back(0);
+      for (const auto& field : type.fields()) append_duration_units(*field->type(), units);
+  }
+}
+
 }  // namespace
 
 std::vector<data::ParquetColumn> describe_columns(const Footer& footer) {
@@ -142,19 +164,25 @@ std::vector<data::ParquetColumn> describe_columns(const Footer& footer) {
   return columns;
 }
 
+// parquet::arrow::SchemaManifest would describe a dictionary of durations as int64.
 std::vector<uint32_t> list_duration_units(const parquet::FileMetaData& metadata) try {
-  constexpr uint32_t kUnits[] = {1'000'000'000, 1'000'000, 1000, 1};  // By arrow::TimeUnit.
-  parquet::arrow::SchemaManifest manifest;
-  if (const auto& entries = metadata.key_value_metadata();
-      entries && entries->Contains("ARROW:schema")) {
-    PARQUET_THROW_NOT_OK(parquet::arrow::SchemaManifest::Make(
-        metadata.schema(), entries, parquet::ArrowReaderProperties(), &manifest));
+  std::vector<uint32_t> units;
+  const auto& entries = metadata.key_value_metadata();
+  if (const int entry_index = entries ? entries->FindKey("ARROW:schema") : -1; entry_index >= 0) {
+    const arrow::Result<std::string> bytes =
+        arrow::util::base64_decode(entries->value(entry_index));
+    PARQUET_THROW_NOT_OK(bytes.status());
+    arrow::io::BufferReader reader(arrow::Buffer::FromString(*bytes));
+    arrow::ipc::DictionaryMemo dictionaries;
+    PARQUET_ASSIGN_OR_THROW(const auto schema, arrow::ipc::ReadSchema(&reader, &dictionaries));
+    for (const auto& field : schema->fields()) append_duration_units(*field->type(), units);
   }
-  std::vector<uint32_t> units(metadata.num_columns());
-  for (const auto& [index, column] : manifest.column_index_to_field) {
-    if (const arrow::DataType& type = *column->field->type(); type.id() == arrow::Type::DURATION) {
-      units.at(index) = kUnits[static_cast<const arrow::DurationType&>(type).unit()];
-    }
+  // A program that rewrote the file may have retained an outdated schema.
+  if (std::ssize(units) != metadata.num_columns()) units.assign(metadata.num_columns(), 0);
+  for (int index = 0; index < metadata.num_columns(); ++index) {
+    const parquet::ColumnDescriptor& column = *metadata.schema()->Column(index);
+    const bool is_integer = column.logical_type()->is_none() || column.logical_type()->is_int();
+    if (column.physical_type() != parquet::Type::INT64 || !is_integer) units[index] = 0;
   }
   return units;
 } catch (const std::exception&) {

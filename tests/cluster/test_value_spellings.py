@@ -175,12 +175,13 @@ def test_model_without_a_unit_takes_a_duration_only_as_a_count(tmp_path):
         predictor.predict([{"value": datetime.timedelta(seconds=7)}])
 
 
-def write_durations(directory, units):
+def write_durations(directory, units, **options):
     """Writes the same rows in each unit, and returns the paths."""
     paths = [directory / f"{unit}.parquet" for unit in units]
     values = [datetime.timedelta(seconds=seconds) for seconds in (-60, 20)]
     write_parquet_files(*((path, {"label": [0, 1] * 100, "value": values * 100},
-                           {"types": {"value": f"duration[{path.stem}]"}}) for path in paths))
+                           {"types": {"value": f"duration[{path.stem}]"}, **options})
+                          for path in paths))
     return paths
 
 
@@ -215,6 +216,28 @@ def test_warm_start_keeps_the_unit_of_durations(tmp_path, input_kind):
     predictions = spotps.Predictor(job.model_directory).predict(
         [{"value": 20}, {"value": datetime.timedelta(seconds=20)}])
     assert predictions[0] == predictions[1] > 0.8
+
+
+@pytest.mark.parametrize("is_converted", [False, True])
+def test_warm_start_gives_no_unit_to_counts_of_an_unknown_unit(tmp_path, is_converted):
+    first_path, path = write_durations(tmp_path, ["s", "ns"])
+    if is_converted:
+        run_convert(path)
+        path = f"{path}.spotps"
+    counts_path = tmp_path / "counts.parquet"
+    write_parquet_files((counts_path, {"label": [0, 1] * 100, "value": [-60, 20] * 100}, {}))
+    first_job = FinishedJob(tmp_path / "first", "--data", counts_path)
+    job = FinishedJob(tmp_path / "second", "--data", path, "--accept-column-changes", "value",
+                      "--init-model", first_job.model_directory)
+    assert (read_keys(first_path, "--model", job.model_directory)
+            == read_keys(first_path, "--model", first_job.model_directory))
+
+
+def test_dictionary_of_durations_is_read_in_the_unit_of_the_model(tmp_path):
+    (first_path,) = write_durations(tmp_path, ["s"])
+    (path,) = write_durations(tmp_path, ["ns"], dictionary_columns=["value"])
+    options = ["--model", FinishedJob(tmp_path / "out", "--data", first_path).model_directory]
+    assert read_keys(path, *options) == read_keys(first_path, *options)
 
 
 def test_file_that_was_converted_with_another_unit_is_refused(tmp_path):

@@ -8,6 +8,15 @@
 #include "data/text/tokens.h"
 
 namespace spotps::data {
+namespace {
+
+NameSet make_feature_names(const pb::InputSchema& schema) {
+  NameSet names(schema.feature_columns());
+  names.insert_all(schema.optional_columns());
+  return names;
+}
+
+}  // namespace
 
 Cell convert_duration(const Cell& count, uint32_t stored_unit_ns, uint32_t unit_ns) {
   const int64_t* const number = std::get_if<int64_t>(&count);
@@ -37,8 +46,7 @@ void resolve_duration_units(const std::optional<pb::InputSchema>& model_schema,
     const bool is_new = model_unit == model_units.end();
     column.duration_unit_ns = is_new ? 0 : model_unit->second;
     if (units.empty()) continue;
-    if (is_new || (column.duration_unit_ns == 0 && units.size() == 1))
-      column.duration_unit_ns = *units.begin();
+    if (is_new) column.duration_unit_ns = *units.begin();
     size_t offset = 0;
     for (const SampledFile& file : column.files) {
       for (std::string& cell : std::span(column.cells).subspan(offset, file.cell_count)) {
@@ -52,9 +60,15 @@ void resolve_duration_units(const std::optional<pb::InputSchema>& model_schema,
   }
 }
 
+void clear_duration_units(const pb::InputSchema& model_schema, pb::InputSchema& schema) {
+  const NameSet names = make_feature_names(model_schema);
+  for (pb::ColumnProfile& profile : *schema.mutable_profiles()) {
+    if (names.contains(profile.name())) profile.clear_duration_unit_ns();
+  }
+}
+
 void inherit_duration_units(const pb::InputSchema& model_schema, pb::InputSchema& schema) {
-  NameSet names(schema.feature_columns());
-  names.insert_all(schema.optional_columns());
+  const NameSet names = make_feature_names(schema);
   for (const pb::ColumnProfile& model_profile : model_schema.profiles()) {
     if (model_profile.duration_unit_ns() == 0 || !names.contains(model_profile.name())) continue;
     auto& profiles = *schema.mutable_profiles();

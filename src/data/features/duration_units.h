@@ -13,9 +13,12 @@ namespace spotps::data {
 Cell convert_duration(const Cell& count, uint32_t stored_unit_ns, uint32_t unit_ns);
 
 // Sets each column's duration_unit_ns to the model's unit, or else to the finest of its files, and
-// converts its cells. If the model has a column without a unit, files with several leave it none.
+// converts its cells. A column that the model learnt without a unit gets none.
 void resolve_duration_units(const std::optional<pb::InputSchema>& model_schema,
                             TableSample& sample);
+
+// Clears the units that schema has for the feature columns of model_schema.
+void clear_duration_units(const pb::InputSchema& model_schema, pb::InputSchema& schema);
 
 // Gives the feature columns of schema the units that they have in model_schema.
 void inherit_duration_units(const pb::InputSchema& model_schema, pb::InputSchema& schema);

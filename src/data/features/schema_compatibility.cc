@@ -404,6 +404,7 @@ Status apply_binary_schema(const pb::InputSchema& binary_schema,
     schema.set_format(format);
     if (options.model_schema) {
       schema.set_reading_version(options.model_schema->reading_version());
+      clear_duration_units(*options.model_schema, schema);
       inherit_duration_units(*options.model_schema, schema);
     }
     remove_duplicates(schema);
