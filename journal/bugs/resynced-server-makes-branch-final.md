@@ -16,4 +16,4 @@ They no longer keep a branch without commits against a longer log of an unfinish
 Otherwise the branch stays, because it lacks nothing that the job needs, and may have moved replicas.
 
 **Cost:** after a restore from one coordinator's backup, a disk from before the restore replaces the restored log until the first new commit.
-The job then waits for the servers' later disks, as it does if the branch has moved both replicas of a shard.
+The job then waits for the servers' later disks.

@@ -70,14 +70,22 @@ Status run_recover(const RecoverArguments& arguments) {
   declaration.mutable_lost_addresses()->Assign(arguments.lost_addresses.begin(),
                                                arguments.lost_addresses.end());
   const base::TimePoint deadline = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
+  Status last_error;
   while (serving_count < survivors.size()) {
     if (std::chrono::steady_clock::now() > deadline) {
+      RETURN_IF_ERROR(last_error);
       return make_error(ErrorCode::kDeadlineExceeded,
                         "etcd has not recovered within {} s; the coordinators' logs say why",
                         base::to_seconds(rpc::kRecoveryTimeout));
     }
     std::this_thread::sleep_for(rpc::kPollInterval);
-    ASSIGN_OR_RETURN(serving_count, count_serving_members(survivors, credentials, declaration));
+    // A coordinator closes its port while it restarts after the withdrawal of its log.
+    const Result<size_t> count = count_serving_members(survivors, credentials, declaration);
+    last_error = count.status();
+    if (etcd::is_rejection(last_error) || last_error.code() == ErrorCode::kDataLoss) {
+      return last_error;
+    }
+    if (count.ok()) serving_count = *count;
   }
   // A majority that is declared lost may have held the only copies of a write.
   if (arguments.lost_addresses.size() > survivors.size()) {

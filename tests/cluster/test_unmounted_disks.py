@@ -91,6 +91,20 @@ class TracedJob:
     def list_checkpoints(self, server_index):
         return set(self._directory.glob(f"server-{server_index}/job-*/*.checkpoint"))
 
+    def add_servers(self, indexes):
+        self.cluster.servers.extend(None for _ in indexes)
+        self.start_servers(indexes)
+
+    def restart_servers_and_sync(self, indexes):
+        """Returns once each server has written new checkpoints, and every shard is synced."""
+        for index in indexes:
+            self.cluster.servers[index].kill()
+        earlier_checkpoints = {index: self.list_checkpoints(index) for index in indexes}
+        self.start_servers(indexes)
+        wait_until(lambda: all(self.list_checkpoints(index) - earlier_checkpoints[index]
+                               for index in indexes), "new checkpoints")
+        self.cluster.wait_for_status(lambda status: status["under_replicated_shard_count"] == 0)
+
     def finish(self):
         (self._directory / "worker-0").write_text(f"{FULL_SPEED}\n")
         self.start_servers()
@@ -248,6 +262,66 @@ def test_stale_server_that_syncs_every_shard_does_not_make_the_branch_final(job)
     job.kill_clients_and_servers()
     job.restart_with_disks(0, 1)
     job.finish_and_check()
+
+
+def test_later_checkpoints_contradict_a_branch_that_lacks_their_server(job, tmp_path):
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)
+    job.group.kill(2)
+    job.restart_servers_and_sync((0, 1, 2))
+    job.add_servers((3,))
+    wait_until(lambda: job.list_checkpoints(3), "a replica on server 3")
+    job.restart_without_disks()
+    later_checkpoints = job.list_checkpoints(3)
+    assert later_checkpoints and not list(tmp_path.glob("server-3/job-*/*.wal"))
+    job.start_servers((3,))
+    wait_until(lambda: job.get_status_field("phase") == "paused", "a pause",
+               RECOVERY_TIMEOUT_SECONDS)
+    assert job.cluster.servers[3].wait_for_exit() == 1
+    assert job.list_checkpoints(3) == later_checkpoints
+    job.restart_with_disks(0, 1)
+    job.start_servers((3,))
+    job.finish_and_check()
+
+
+def test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log(job, tmp_path):
+    def list_stored_replicas():
+        return {(index, path.name.split("-")[1])
+                for index in range(3) for path in job.list_checkpoints(index)}
+
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)
+    job.group.kill(2)
+    job.restart_without_disks()
+    wal_paths = set(tmp_path.glob("server-?/job-*/*.wal"))
+    job.restart_servers_and_sync((0, 1, 2))
+    stored_replicas = list_stored_replicas()
+    job.add_servers((3, 4))
+    wait_until(lambda: job.list_checkpoints(3) and job.list_checkpoints(4), "moved replicas")
+    for index in range(3):
+        job.cluster.run_command("drain-server", f"server-{index}")
+    job.restart_servers_and_sync((3, 4))
+    assert stored_replicas <= list_stored_replicas()
+    assert wal_paths and all(path.exists() for path in wal_paths)
+
+    job.start_worker()  # The first commit makes the branch final.
+    wait_until(lambda: not any(path.exists() for path in wal_paths)
+               and not list_stored_replicas(), "their removal")
+
+
+def test_recover_succeeds_although_it_withdraws_a_branch(job):
+    job.restart_from_stale_log()
+    job.group.write_keys(2)
+    job.group.kill(0, 1)
+    job.mount_disk("coordinator", 0)
+    job.group.start(0)
+    job.group.wait_for_log_line(0, "all coordinators are required")
+    command = job.cluster.start_command("recover", "--lost", job.group.addresses[1])
+    job.group.wait_for_log_line(2, "has returned")
+    job.group.kill(2)
+    time.sleep(1)  # Prolongs the restart beyond the command's poll interval.
+    job.group.start(2)
+    command.wait_for_success()
 
 
 def test_returning_disk_of_an_earlier_release_is_compared(job, tmp_path):

@@ -12,7 +12,7 @@ std::optional<protocol::LogIndex> RetainedLog::find_commit_index(
 }
 
 protocol::LogPosition RetainedLog::get_file_position(protocol::LogPosition position) const {
-  if (!state_.get_term().has_branch_origin() || state_.is_job_provisional()) return position;
+  if (!can_be_withdrawn()) return position;
   const pb::BranchOrigin& origin = state_.get_term().branch_origin();
   if (position.index <= origin.log_index()) return position;
   return {origin.log_index(), origin.log_hash()};

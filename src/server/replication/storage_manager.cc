@@ -53,12 +53,26 @@ void StorageManager::start_recovery() {
 void StorageManager::open_files() {
   wal_.open([this] { start_operations(); });
   const auto shards = std::make_shared<std::vector<protocol::ShardId>>();
+  const auto positions = std::make_shared<std::vector<protocol::LogPosition>>();
+  const bool can_be_withdrawn = replicas_.get_log().can_be_withdrawn();
   context_.run_in_background(
-      [this, shards]() -> Status {
+      [this, shards, positions, can_be_withdrawn]() -> Status {
         ASSIGN_OR_RETURN(*shards, checkpoints_.open_directory());
+        if (!can_be_withdrawn) return {};
+        // The other log may assign further shards to this server, whose later checkpoints a new
+        // replica would replace. A corrupt checkpoint is an error only if it is loaded.
+        for (const protocol::ShardId shard : *shards) {
+          const Result<protocol::LogPosition> position = checkpoints_.read_position(shard);
+          if (position.status().code() == ErrorCode::kDataLoss) continue;
+          RETURN_IF_ERROR(position.status());
+          positions->push_back(*position);
+        }
         return {};
       },
-      [this, shards] {
+      [this, shards, positions] {
+        for (const protocol::LogPosition position : *positions) {
+          if (!verify_position(position)) return;
+        }
         stored_shards_.insert(shards->begin(), shards->end());
         unloaded_shards_ = stored_shards_;
         has_found_foreign_files_ = !std::ranges::all_of(
@@ -132,6 +146,7 @@ void StorageManager::run_maintenance(uint32_t disk_server_count) {
 }
 
 bool StorageManager::has_verified_replicas(protocol::ShardId shard) const {
+  if (replicas_.get_log().can_be_withdrawn()) return false;  // Its shard map is not final.
   const protocol::JobState& state = replicas_.get_log().get_state();
   const pb::ShardMap& map = state.get_shard_map();
   if (std::cmp_greater_equal(shard, map.shards_size()) ||
@@ -263,6 +278,11 @@ void StorageManager::release_wal_segments() {
       applied_bytes > limits.max_applied_bytes || committed_bytes > limits.max_committed_bytes;
   wal_.limit_spare_bytes(std::max(limits.max_applied_bytes, retained_bytes) - retained_bytes);
   wal_.set_segment_bytes(limits.segment_bytes);
+  // The other log may have committed slices that a provisional branch has aborted. They yield only
+  // to a stage that needs their space, without which the branch could never commit.
+  if (replicas_.get_log().can_be_withdrawn() && !wal_.is_waiting_for_space()) {
+    wal_.collect_closed_segments(segments);
+  }
   wal_.release_segments(segments);
 }
 

@@ -1,0 +1,19 @@
+# The withdrawal of a branch that has rebalanced leaves shards without a copy
+
+- **Status:** fixed
+- **Severity:** 1
+- **Area:** Commit log
+- **Found by:** the tester of the fixes to the core
+- **Test:** `tests/cluster/test_unmounted_disks.py::test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log`
+
+A [provisional branch](two-emptied-disks-discard-commits.md) with every commit rebalanced to two new servers, and was then withdrawn for a
+[longer log](returning-disks-with-equal-work-lose-job.md). In 3 of 10 runs, 2 to 4 of 24 shards had no intact copy. Release 0.3.0 withdraws nothing.
+
+The earlier holders had deleted the checkpoints of the moved replicas, and the returning log did not name the new ones. Likewise a
+server recycled the WAL segments of attempts that the branch had aborted, and the returning log may have committed.
+
+Until a branch's first commit, a server now removes no shard's checkpoint and recycles no WAL segment. The WAL yields only to a stage that
+waits for disk space, because the branch could otherwise never commit.
+
+**Cost:** after a recovery from one disk, that space is freed only with the first commit. A withdrawal undoes the branch's drains, and the
+job then needs those servers' directories again.
