@@ -261,7 +261,7 @@ Status apply_binary_schemas(const std::vector<Candidate>& candidates,
     Status status = first_schema == nullptr ? apply_binary_schema(schema, given_schema, options)
                                             : check_same_conversion(*first_schema, schema);
     if (first_schema == nullptr) first_schema = &schema;
-    if (status.ok() && !options.is_scoring) {
+    if (status.ok() && !options.is_scoring && options.merges_binary_types) {
       if (&schema == first_schema)
         has_added_columns = add_missing_columns(inherited_schema, options.schema);
       if (has_added_columns) status = check_same_keys(options.schema, schema);

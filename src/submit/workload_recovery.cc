@@ -15,6 +15,7 @@
 #include "submit/job_errors.h"
 #include "submit/job_resume.h"
 #include "submit/planning/job_settings.h"
+#include "submit/prepare_job.h"
 
 namespace spotps::submit {
 namespace {
@@ -109,7 +110,7 @@ Status restore_file_list(const pb::JobSpec& spec, const std::string& option_name
 }
 
 Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::JobSpec& spec,
-                                        pb::Workload workload) {
+                                        bool is_sealed, pb::Workload workload) {
   ASSIGN_OR_RETURN(pb::Workload new_workload, plan_workload_again(command, spec));
   // Unlike the job's settings, this hash does not depend on the signatures of URLs.
   const auto has_same_hash = [&] {
@@ -140,6 +141,19 @@ Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::Job
                       "bytes than when job {} was planned",
                       spec.job_id());
   }
+  // The new plan has converted the files with its own schema.
+  for (const auto& [manifest, new_manifest, scratch_directory] :
+       {std::tuple(workload.mutable_manifest(), &new_workload.manifest(),
+                   command.scratch_directory),
+        std::tuple(
+            workload.has_validation_manifest() ? workload.mutable_validation_manifest() : nullptr,
+            &new_workload.validation_manifest(), get_validation_scratch_directory(command.run))}) {
+    if (manifest == nullptr ||
+        manifest->schema().SerializeAsString() == new_manifest->schema().SerializeAsString())
+      continue;
+    RETURN_IF_ERROR(
+        recover_conversions(scratch_directory, is_sealed, *manifest, /*converts_all=*/true));
+  }
   return workload;
 }
 
@@ -155,15 +169,16 @@ Result<pb::Workload> recover_workload(const JobCommand& command, const pb::JobSp
     ASSIGN_OR_RETURN(const bool is_deleted, is_input_deleted(command));
     if (is_deleted) return *std::move(summary);
   }
-  return recover_file_lists(command, stored_spec, *std::move(summary));
+  return recover_file_lists(command, stored_spec, is_sealed, *std::move(summary));
 }
 
 Status recover_conversions(const std::string& scratch_directory, bool is_sealed,
-                           pb::Manifest& manifest) {
+                           pb::Manifest& manifest, bool converts_all) {
   constexpr int kMaxThreadsPerFile = 8;
   std::vector<int> lost_indexes;
   for (int index = 0; index < manifest.files_size(); ++index) {
-    if (is_lost_conversion(manifest.files(index))) lost_indexes.push_back(index);
+    const pb::InputFile& file = manifest.files(index);
+    if (converts_all ? file.has_source() : is_lost_conversion(file)) lost_indexes.push_back(index);
   }
   if (lost_indexes.empty()) return {};
   const int cpu_count = base::get_cpu_count();

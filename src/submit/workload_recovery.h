@@ -14,8 +14,8 @@ Result<pb::Workload> recover_workload(const JobCommand& command, const pb::JobSp
 
 // Converts the sources of manifest's lost conversions again, into scratch_directory. A file whose
 // source is gone or changed stays lost, as the workers may have finished it; if is_sealed, so does
-// any file that cannot be converted.
+// any file that cannot be converted. If converts_all, every conversion counts as lost.
 Status recover_conversions(const std::string& scratch_directory, bool is_sealed,
-                           pb::Manifest& manifest);
+                           pb::Manifest& manifest, bool converts_all = false);
 
 }  // namespace spotps::submit

@@ -62,6 +62,8 @@ def write_input(job_name, arguments):
         write_parquet(directory)
     elif job_name == "long-list":
         upgrade_jobs.write_long_list_input(directory)
+    elif job_name == "long-gzip-list":
+        upgrade_jobs.write_long_list_input(directory, upgrade_jobs.encode_gzip_table)
     elif job_name == "columns":
         (directory / "rows.csv").write_text("label,converted,user,price\n" + "".join(
             f"{index % 2},{index // 2 % 2},{index % 5},{1 + index % 3}\n"
@@ -70,6 +72,12 @@ def write_input(job_name, arguments):
         for index, cell in enumerate(["2024-01-01T10:00:00Z", "unknown"]):
             Path("rows.csv").write_text(
                 "label,time\n" + f"0,{cell}\n1,{cell}\n" * (upgrade_jobs.TEXT_ROW_COUNT // 4))
+            run_spotps("convert", "--data", "rows.csv", "--output", directory / f"{index}.spotps")
+        Path("rows.csv").unlink()
+    elif job_name == "further-column":
+        for index, names in enumerate(["site", "site,user"]):
+            Path("rows.csv").write_text(f"label,{names}\n" + f"0,{names}\n1,{names}\n" * (
+                upgrade_jobs.TEXT_ROW_COUNT // 4))
             run_spotps("convert", "--data", "rows.csv", "--output", directory / f"{index}.spotps")
         Path("rows.csv").unlink()
     elif job_name == "lr":
@@ -134,6 +142,7 @@ def make_archive(release, job_name):
     write_input(job_name, arguments)
     interrupt_job(arguments, {"warm-start": wait_for_partial_load,
                               "long-list": TrainProcess.wait_for_commits,
+                              "long-gzip-list": TrainProcess.wait_for_commits,
                               "admission": TrainProcess.wait_for_commits,
                               "sealed": wait_for_seal}.get(job_name, train_half))
     fingerprint = upgrade_jobs.encode_command_fingerprint(arguments, Path("out"))
@@ -142,9 +151,10 @@ def make_archive(release, job_name):
     train_model(arguments, "expected")
     Path("unfinished").rename("out")
     Path("train.log").unlink()
-    if job_name == "long-list":
+    if job_name.startswith("long-"):
         shutil.rmtree("input")
         Path("out/cluster/job.pb").unlink()  # The copy of the list that only `train` reads.
+        shutil.rmtree("out/cluster/input", ignore_errors=True)  # The converted files.
     subprocess.run(["tar", "--sparse", "--owner=0", "--group=0", "--numeric-owner",
                     "--use-compress-program=zstd -19 --long", "-cf",
                     upgrade_jobs.get_archive_path(release, job_name), "."], check=True)

@@ -173,3 +173,32 @@ def test_compressed_file_has_the_sample_of_its_text(tmp_path, make_cells):
     (tmp_path / "rows.csv").write_text(text)
     (tmp_path / "rows.csv.gz").write_bytes(gzip.compress(text.encode(), compresslevel=1))
     assert set(read_keys(tmp_path / "rows.csv.gz")) == set(read_keys(tmp_path / "rows.csv"))
+
+
+@pytest.mark.parametrize("headers, arguments, is_merged", [
+    (["site", "site,x", "site,y"], [], False), (["site", "site,x", "site,y"], [], True),
+    (["s,u", "u,s"], [], True), (["s,u", "s,u,x"], ["--cross", "s,u"], True)],
+    ids=["separate", "merged", "reordered", "cross"])
+def test_converted_column_has_one_field_index(tmp_path, headers, arguments, is_merged):
+    def list_features(examples):
+        return list(zip(examples.fields.tolist(), examples.keys.tolist(), strict=True))
+
+    text_paths = [tmp_path / f"{index}.csv" for index in range(len(headers))]
+    for path, header in zip(text_paths, headers, strict=True):
+        path.write_text(f"label,{header}\n" + f"0,{header}\n1,{header}\n" * 50)
+        run_convert(path, *arguments)
+    paths = [f"{path}.spotps" for path in text_paths]
+    if is_merged:
+        run_spotps("convert", "--output", tmp_path / "all.spotps", "--data", *paths)
+        paths = [str(tmp_path / "all.spotps")]
+    trained_features = set()
+    job = spotps.Job([spotps.Table("rows")], data=paths)
+    with spotps.LocalCluster(job, tmp_path / "out") as cluster:
+        with cluster.connect_worker() as worker:
+            for unit in worker.units():
+                trained_features.update(list_features(unit.examples))
+                unit.push()
+        model = cluster.wait()
+    assert trained_features == {
+        feature for path in text_paths for examples in spotps.read_examples(str(path), model)
+        for feature in list_features(examples)}

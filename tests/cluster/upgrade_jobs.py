@@ -1,10 +1,11 @@
 """The unfinished jobs of earlier releases in upgrade/. make_upgrade_fixtures.py makes them.
 
 An archive has input/, the state of `train` in out/, and in expected/ the model with which the
-release itself finished a copy. Commands run in the archive's directory. The archive of "long-list"
+release itself finished a copy. Commands run in the archive's directory. That of a "long-" job
 lacks its input, which write_long_list_input makes, and its file list.
 """
 
+import gzip
 import os
 import struct
 import sys
@@ -33,8 +34,13 @@ def list_text_keys(row_index):
             LOCAL_KEY_OFFSET + row_index // 4 * 4 + 1]
 
 
-def write_long_list_input(directory):
-    write_files(directory, LONG_LIST_FILE_COUNT, bytes)
+def encode_gzip_table(line):
+    """The cell -0 has had the key of 0 since release 0.4.0."""
+    return gzip.compress(b"label,row,zero\n%s,%s,-0\n" % tuple(line.split()), 0, mtime=0)
+
+
+def write_long_list_input(directory, encode=bytes):
+    write_files(directory, LONG_LIST_FILE_COUNT, encode)
     for path in directory.rglob("*"):
         os.utime(path, INPUT_FILE_TIMES)
 
@@ -72,6 +78,8 @@ def describe_jobs(release):
     if release == "0.3.0":
         ftrl_tables = [tables[0], "sparse:float32:8:ftrl:l1=1:initial_stddev=0.1"]
         jobs = {"text": jobs["text"], "converted": jobs["text"],
+                "further-column": jobs["text"],
+                "long-gzip-list": ["--model", "integer", *data, "--unit-size", 2],
                 "ftrl": [*list_table_arguments(ftrl_tables), *one_pass, "--partitions", 1,
                          "--staleness", 0]}
     elif release == "0.1.0":

@@ -4,6 +4,7 @@
 
 #include "data/binary/binary_format.h"
 #include "data/binary/block_codec.h"
+#include "data/features/columns.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -85,12 +86,33 @@ Result<pb::BinaryFooter> read_footer(const pb::InputFile& file, object_store::By
   return footer;
 }
 
+// Returns the index in schema of each field of file_schema, or nothing if no index differs.
+// A field that schema lacks keeps its index.
+std::vector<uint32_t> map_stored_fields(const pb::InputSchema& file_schema,
+                                        const pb::InputSchema& schema) {
+  if (file_schema.format() != pb::FORMAT_CSV || schema.format() != pb::FORMAT_CSV) return {};
+  const auto indexes_by_name = map_field_indexes(schema);
+  std::vector<uint32_t> indexes;
+  bool has_other_index = false;
+  for (const std::string& name : list_field_names(file_schema)) {
+    const uint32_t stored_index = indexes.size();
+    const auto entry = indexes_by_name.find(convert_to_lowercase(name));
+    indexes.push_back(entry == indexes_by_name.end() ? stored_index : entry->second);
+    has_other_index |= indexes.back() != stored_index;
+  }
+  if (!has_other_index) indexes.clear();
+  return indexes;
+}
+
 class BinaryReader final : public FileReader {
  public:
   BinaryReader(OpenFile file, pb::BinaryFooter footer)
       : file_(std::move(file)),
         footer_(std::move(footer)),
-        decoder_(std::max(footer_.version(), 1U), file_.options) {}
+        decoder_(std::max(footer_.version(), 1U), file_.options) {
+    if (file_.options.includes_fields)
+      field_indexes_ = map_stored_fields(footer_.schema(), file_.manifest.schema());
+  }
 
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
@@ -165,6 +187,14 @@ class BinaryReader final : public FileReader {
     return std::ranges::upper_bound(batch.row_offsets, key_index) - batch.row_offsets.begin() - 1;
   }
 
+  void renumber_fields(ExampleBatch& batch) {
+    if (field_indexes_.empty()) return;
+    fields_.clear();
+    for (const uint32_t index : batch.fields)
+      fields_.push_back(index < field_indexes_.size() ? field_indexes_[index] : index);
+    batch.fields = fields_;
+  }
+
   // Delivers the rows from begin to end, or to the first with an invalid label or key, a bad row.
   // Returns their number. begin and end count from the start of the loaded block.
   Result<uint64_t> deliver_rows(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
@@ -209,6 +239,7 @@ class BinaryReader final : public FileReader {
     }
     bad_row_budget -= batch.bad_row_count;
     batch.labels = labels_;
+    renumber_fields(batch);
     RETURN_IF_ERROR(callback(batch));
     return end - begin;
   }
@@ -268,6 +299,8 @@ class BinaryReader final : public FileReader {
   uint64_t block_first_row_ = 0;
   uint64_t block_end_row_ = 0;
   std::vector<float> labels_;
+  std::vector<uint32_t> field_indexes_;  // From map_stored_fields.
+  std::vector<uint32_t> fields_;
 };
 
 }  // namespace

@@ -1,0 +1,24 @@
+"""A job of an earlier release keeps its schema when its input is planned again."""
+
+import upgrade_jobs
+from harness import read_export, run_spotps, wait_until
+from test_upgraded_commands import extract_job, start_nodes  # noqa: F401
+
+
+def test_lost_list_of_gzip_files_is_converted_with_the_schema_of_the_job(
+        extract_job, start_nodes, start_spotps, tmp_path):  # noqa: F811
+    job = extract_job("0.3.0", "long-gzip-list")
+    upgrade_jobs.write_long_list_input(tmp_path / "input", upgrade_jobs.encode_gzip_table)
+    command = start_nodes(job)
+    submitter = start_spotps(*command, "--output", "out")
+    wait_until(lambda: "resuming job" in submitter.read_log() or not submitter.is_running(),
+               "the file list is restored")
+    start_spotps("worker", *command[1:3], "--threads", 2)  # The first exits without the list.
+    submitter.wait_for_success()
+    assert read_export(tmp_path / "out" / "model") == read_export(tmp_path / "expected")
+
+
+def test_job_with_a_further_column_finishes_with_another_output(
+        extract_job, start_nodes, tmp_path):  # noqa: F811
+    run_spotps(*start_nodes(extract_job("0.3.0", "further-column")), "--output", "other")
+    assert read_export(tmp_path / "other" / "model") == read_export(tmp_path / "expected")
