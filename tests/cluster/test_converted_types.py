@@ -202,3 +202,12 @@ def test_converted_column_has_one_field_index(tmp_path, headers, arguments, is_m
     assert trained_features == {
         feature for path in text_paths for examples in spotps.read_examples(str(path), model)
         for feature in list_features(examples)}
+
+
+def test_exact_identifiers_after_converted_floats_are_not_rounded(tmp_path):
+    path = tmp_path / "floats.parquet"
+    write_parquet_files((path, {"label": [0, 1] * 100, "value": [2.0**30, 2.0**32] * 100},
+                         {"types": {"value": "float32"}}))
+    run_convert(path)
+    paths = convert_days(tmp_path, [["1073741801", "1073741800"]])
+    check_text_predictions(train_model(tmp_path / "out", f"{path}.spotps", *paths), paths)

@@ -58,14 +58,11 @@ void merge_column_profile(const pb::ColumnProfile& source_profile, pb::InputSche
   if (profile.name().empty()) profile.set_name(source_profile.name());
   if (source_profile.has_version_2_keys()) profile.set_has_version_2_keys(true);
   if (source_profile.has_version_3_keys()) profile.set_has_version_3_keys(true);
-  // A column has either large floats or exact identifiers.
-  if (profile.integer_bit_count() == 0 && source_profile.has_large_floats()) {
-    profile.set_has_large_floats(true);
-  }
-  if (!profile.has_large_floats()) {
-    profile.set_integer_bit_count(
-        std::max(profile.integer_bit_count(), source_profile.integer_bit_count()));
-  }
+  // A column has either large floats or exact identifiers, which must never be rounded.
+  profile.set_integer_bit_count(
+      std::max(profile.integer_bit_count(), source_profile.integer_bit_count()));
+  profile.set_has_large_floats(profile.integer_bit_count() == 0 &&
+                               (profile.has_large_floats() || source_profile.has_large_floats()));
 }
 
 }  // namespace spotps::data
