@@ -13,6 +13,7 @@
 #include "base/ordered_tasks.h"
 #include "data/file_header.h"
 #include "data/input_files.h"
+#include "object_store/name_order.h"
 #include "object_store/remote_files.h"
 #include "object_store/s3_requests.h"
 #include "submit/job_errors.h"
@@ -133,6 +134,16 @@ bool has_bytes_at(pb::InputFile file, const std::string& path) {
   file.set_location(path);
   file.clear_version();  // Equal times of two files must not replace the comparison of the hashes.
   return data::check_local_file(file).ok();
+}
+
+// Release 0.3.0 listed a location in name order. Earlier ones sorted a pattern's matches bytewise,
+// and then each directory's entries.
+bool has_listing_order(const std::vector<std::string>& paths) {
+  const auto is_descending = [](const std::string& left, const std::string& right) {
+    return left > right && std::filesystem::path(left) > std::filesystem::path(right);
+  };
+  return std::ranges::is_sorted(paths, object_store::precedes_in_name_order) ||
+         std::ranges::adjacent_find(paths, is_descending) == paths.end();
 }
 
 }  // namespace
@@ -329,20 +340,27 @@ bool has_same_files(const pb::Manifest& left, const pb::Manifest& right, bool co
 }
 
 bool follows_location_order(const data::InputOptions& input, const pb::Manifest& manifest) {
-  std::map<std::string, size_t> location_indexes;
+  // By identity: the index of the location, and the path as that location lists it.
+  std::map<std::string, std::pair<size_t, std::string>> listed_files;
   for (size_t index = 0; index < input.locations.size(); ++index) {
     const auto files = list_location_files(input, input.locations[index]);
     if (!files.ok()) continue;  // The comparison of the files reports it.
     for (const pb::InputFile& file : *files) {
-      location_indexes.emplace(identify_location(file.location()), index);
+      listed_files.try_emplace(identify_location(file.location()), index, file.location());
     }
   }
   std::vector<size_t> indexes;
+  std::vector<std::vector<std::string>> paths_by_location(input.locations.size());
   for (const pb::InputFile& file : manifest.files()) {
     const std::string identity = identify_location(data::get_source_file(file).location());
-    if (const auto entry = location_indexes.extract(identity)) indexes.push_back(entry.mapped());
+    if (const auto entry = listed_files.extract(identity)) {
+      const auto& [index, path] = entry.mapped();
+      indexes.push_back(index);
+      paths_by_location[index].push_back(path);
+    }
   }
-  return std::ranges::is_sorted(indexes);
+  return std::ranges::is_sorted(indexes) &&
+         std::ranges::all_of(paths_by_location, has_listing_order);
 }
 
 Status check_input_is_comparable(const pb::JobSpec& spec, const pb::Workload& workload) {

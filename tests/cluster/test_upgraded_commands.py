@@ -134,6 +134,21 @@ def test_other_order_of_the_locations_is_not_given_the_job(extract_job, tmp_path
         assert job.start_train().wait_for_exit() == expected_status
 
 
+@pytest.mark.parametrize("release", upgrade_jobs.RELEASES)
+def test_pattern_is_not_given_a_job_with_an_unsorted_list(extract_job, tmp_path, release):
+    job = extract_job(release, "text")
+    # The first file now sorts last, as if the job's command had named each file.
+    (tmp_path / "input" / "part-0.svm").rename(tmp_path / "input" / "part-z.svm")
+    spec_path = job.state_directory / "job.pb"
+    spec_path.write_bytes(spec_path.read_bytes().replace(b"part-0.svm", b"part-z.svm"))
+    *names, first_name = sorted(os.listdir(tmp_path / "input"))
+    arguments = job.arguments
+    for patterns, expected_status in [(["*"], 6), ([first_name, *names], 0)]:
+        locations = [f"{upgrade_jobs.INPUT_DIRECTORY}/{pattern}" for pattern in patterns]
+        job.arguments = ["--data", *locations, *arguments]
+        assert job.start_train().wait_for_exit() == expected_status
+
+
 @pytest.mark.parametrize("option", ["--label-column", "--ignore-columns", "--real-columns"])
 def test_command_without_a_column_option_is_not_given_the_job(extract_job, option):
     job = extract_job("0.1.0", "columns")
