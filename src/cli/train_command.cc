@@ -56,6 +56,7 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
                launch.worker_count, fmt::join(run.cluster.coordinators, ","));
   ASSIGN_OR_RETURN(const auto dashboard,
                    start_optional_dashboard(arguments.dashboard_address, run.cluster));
+  run.owns_cluster = true;
   run.stop_token = cluster->get_stop_token();
   JobProgress& progress = cluster->get_progress();
   state.is_resumable = true;

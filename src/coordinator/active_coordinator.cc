@@ -80,6 +80,7 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
     case pb::Message::kHistoryRequest:
     case pb::Message::kControlRequest:
     case pb::Message::kDrainServerRequest:
+    case pb::Message::kLeaseRequest:
       return operators_.handle_request(connection, message);
     default:
       protocol::send_message(

@@ -12,6 +12,7 @@
 #include "submit/input_comparison.h"
 #include "submit/job_command.h"
 #include "submit/job_errors.h"
+#include "submit/job_lease.h"
 #include "submit/job_output.h"
 #include "submit/mount_watchdog.h"
 #include "submit/planning/model_settings.h"
@@ -80,7 +81,7 @@ class ResultWriter {
   // Only for a verdict on the model, which recurs on every retry: the servers delete the job's
   // files. Returns status.
   Status fail_job(const Status& status) {
-    const Status finish_status = finish_job(client_, job_.spec().job_id(), status.message());
+    const Status finish_status = finish_job(options_, client_, job_.spec(), status.message());
     if (!finish_status.ok()) spdlog::warn("cannot log the failure: {}", finish_status.message());
     pb::JobStatus failed_status;
     failed_status.set_phase(pb::PHASE_FAILED);
@@ -160,12 +161,14 @@ Status write_job_results(const RunOptions& options, client::OperatorClient& clie
       .write_results(validation, std::move(measurements));
 }
 
-Status finish_job(client::OperatorClient& client, uint64_t job_id,
-                  const std::string& failure_reason) {
+Status finish_job(const RunOptions& options, client::OperatorClient& client,
+                  const pb::JobSpec& spec, const std::string& failure_reason) {
+  RETURN_IF_ERROR(acquire_job_lease(options, client, spec));
   const auto action =
       failure_reason.empty() ? pb::ControlRequest::MARK_EXPORTED : pb::ControlRequest::FAIL;
   return client
-      .control_job(job_id, client::make_control_request(action, failure_reason), kFinishTimeout)
+      .control_job(spec.job_id(), client::make_control_request(action, failure_reason),
+                   kFinishTimeout)
       .status();
 }
 

@@ -18,7 +18,7 @@ Status write_job_results(const RunOptions& options, client::OperatorClient& clie
                          ValidationPrefetch& validation, RunMeasurements measurements);
 
 // Has "exported" logged, or "failed" if failure_reason is not empty.
-Status finish_job(client::OperatorClient& client, uint64_t job_id,
-                  const std::string& failure_reason);
+Status finish_job(const RunOptions& options, client::OperatorClient& client,
+                  const pb::JobSpec& spec, const std::string& failure_reason);
 
 }  // namespace spotps::submit

@@ -17,6 +17,7 @@
 #include "submit/init_model.h"
 #include "submit/input_comparison.h"
 #include "submit/job_errors.h"
+#include "submit/job_lease.h"
 #include "submit/job_output.h"
 #include "submit/job_results.h"
 #include "submit/job_upgrade.h"
@@ -64,7 +65,7 @@ Status finish_job_if_sealed(const RunOptions& options, const pb::ModelMetadata& 
   ASSIGN_OR_RETURN(const pb::JobReply job, client->fetch_job(0, timeout));
   const uint64_t job_id = job.spec().job_id();
   if (job.phase() != pb::PHASE_SEALED) return {};
-  if (job_id == metadata.job_id()) return finish_job(*client, job_id, "");
+  if (job_id == metadata.job_id()) return finish_job(options, *client, job.spec(), "");
   if (!is_duplicate_job(options, job.spec(), metadata)) return {};
   spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());
   return client
@@ -106,6 +107,8 @@ class JobRunner {
     }
     RETURN_IF_ERROR(pack_workload(requested_spec));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(latest_job, requested_spec));
+    const BackgroundTask<Status> lease_task(
+        options_, [&](const RunOptions& options) { return renew_job_lease(options, spec); });
     ValidationPrefetch validation(options_, spec, workload_);
     BackgroundTask<CommandIdentity> hash_task(options_, [this](const RunOptions& options) {
       return add_content_hashes(options, workload_);
@@ -119,12 +122,17 @@ class JobRunner {
     export_options.command_identity = hash_task.take_value();
     RETURN_IF_ERROR(
         write_job_results(export_options, client_, job, workload_, validation, measurements_));
+    // The job's own command may have returned, and then needs the job and its workload file.
+    if (const Status error = acquire_job_lease(options_, client_, spec); !error.ok()) {
+      warn_if_unfinished(error);
+      return {};
+    }
     // These differ after a conversion.
     for (const std::string& packed_workload :
          std::set{spec.workload(), requested_spec.workload()}) {
       static_cast<void>(models::remove_workload_file(packed_workload));
     }
-    warn_if_unfinished(finish_job(client_, spec.job_id(), ""));
+    warn_if_unfinished(finish_job(options_, client_, spec, ""));
     return {};
   }
 
@@ -230,6 +238,7 @@ class JobRunner {
                                   : "Restore the file",
                         options_.discard_instruction);
     }
+    RETURN_IF_ERROR(acquire_job_lease(options_, client_, job.spec()));
     if (protocol::needs_conversion(spec)) {
       ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(options_, spec, client_, job));
       ASSIGN_OR_RETURN(workload_, models::parse_workload(spec.workload()));
@@ -279,7 +288,7 @@ class JobRunner {
           RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader->take_value()));
         }
       }
-      RETURN_IF_ERROR(stop_if_diverged(status));
+      RETURN_IF_ERROR(stop_if_diverged(spec, status));
       display.show_status(status);
       RETURN_IF_ERROR(client_.sleep_for(std::clamp((now - start_time) / kPollIntervalDivisor,
                                                    kMinPollInterval, kMaxPollInterval)));
@@ -298,9 +307,10 @@ class JobRunner {
     return status;
   }
 
-  Status stop_if_diverged(const pb::JobStatus& status) {
+  Status stop_if_diverged(const pb::JobSpec& spec, const pb::JobStatus& status) {
     const std::string reason = find_stop_reason(options_.quality_limits, workload_, status);
     if (reason.empty()) return {};
+    RETURN_IF_ERROR(acquire_job_lease(options_, client_, spec));
     const auto request = client::make_control_request(pb::ControlRequest::SEAL, reason);
     return client_.control_job(status.job_id(), request, options_.outage_timeout).status();
   }

@@ -42,6 +42,8 @@ struct RunOptions {
   }
 
   client::ClusterAccess cluster;
+  bool owns_cluster = false;      // As `train` does.
+  std::string scratch_directory;  // The command removes it when the job ends. May be empty.
   // After resolve_output, always local. It receives the results unless output_url is set.
   std::string output_directory;
   std::string output_url;

@@ -188,8 +188,6 @@ def test_other_order_of_the_locations_is_other_input(cluster, make_arguments, tm
     cluster.run_submitter(*make_arguments(paths[0], directory)).wait_for_success()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/second-command-ends-attached-job.md")
 def test_other_output_does_not_take_the_job_of_an_exporting_submitter(storage, cluster, tmp_path):
     arguments = ["--model", "integer", "--data", write_parts(tmp_path / "input", [10], bytes)]
     storage.select_request_fault = barrier = RequestBarrier(
@@ -197,9 +195,47 @@ def test_other_output_does_not_take_the_job_of_an_exporting_submitter(storage, c
     submitter = cluster.start_submitter(*arguments, "--output", "s3://bucket/out")
     cluster.start_worker()
     barrier.wait_for_request()
-    cluster.run_submitter(*arguments, "--output", tmp_path / "other")
+    second_submitter = cluster.run_submitter(*arguments, "--output", tmp_path / "other")
     barrier.release_requests()
     assert submitter.wait_for_exit() == 0
+    assert second_submitter.wait_for_exit() == 6
+
+
+def test_other_output_gets_the_job_only_after_its_submitter_has_died(cluster, tmp_path):
+    arguments = ["--model", "integer", "--data", write_parts(tmp_path / "input", [10], bytes)]
+    submitter = cluster.start_submitter(*arguments, "--output", tmp_path / "out")
+    cluster.wait_for_phase("running")
+    cluster.coordinator.kill()
+    cluster.start_coordinator()
+    arguments += ["--output", tmp_path / "other"]
+    assert cluster.run_submitter(*arguments).wait_for_exit() == 6
+    submitter.kill()
+    cluster.run_job(*arguments).wait_for_success()
+    assert read_key_counts(tmp_path / "other") == {0: 10}
+
+
+@pytest.mark.parametrize("max_loss, expected_status", [(10, 0), (1e-9, 3)])
+def test_other_output_leaves_the_job_to_its_returning_command(storage, cluster, tmp_path, max_loss,
+                                                              expected_status):
+    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
+    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "input", "--output"]
+    cluster.seal_job(*arguments, "s3://bucket/out")
+
+    def make_barrier(prefix):
+        return RequestBarrier(lambda request: request.command == "PUT" and prefix in request.path)
+
+    other_barrier, own_barrier = make_barrier("/other/report"), make_barrier("/out/report")
+    storage.select_request_fault = lambda request: other_barrier(request) or own_barrier(request)
+    other_submitter = cluster.start_submitter(*arguments, "s3://bucket/other",
+                                              "--max-validation-loss", max_loss)
+    other_barrier.wait_for_request()
+    own_submitter = cluster.start_submitter(*arguments, "s3://bucket/out")
+    own_barrier.wait_for_request()
+    other_barrier.release_requests()
+    assert other_submitter.wait_for_exit() == expected_status
+    own_barrier.release_requests()
+    own_submitter.wait_for_success()
+    cluster.wait_for_phase("exported")
 
 
 def test_first_night_finishes_with_an_output_outside_its_pattern(cluster, tmp_path):
