@@ -78,7 +78,7 @@ Status submit_job(const SubmitOptions& options) {
   ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run));
   ASSIGN_OR_RETURN(run.command_identity, submit::identify_command(options.job, run, ""));
   if (has_model) return submit::confirm_published_model(run).status();
-  const std::string scratch_directory = run.output_directory + "/converted-input";
+  run.scratch_directory = run.output_directory + "/converted-input";
   bool has_ended = false;
   run.on_status = [&](const pb::JobStatus& status) {
     watchdog.reset();  // The training needs no output, and the export has its own watchdog.
@@ -86,11 +86,11 @@ Status submit_job(const SubmitOptions& options) {
   };
   Status status;
   do {
-    ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, scratch_directory}));
+    ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, run.scratch_directory}));
     status = submit::run_job(run, spec);
   } while (status.code() == submit::kPlanOutdated);
   if (status.ok() || has_ended) {
-    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(scratch_directory));
+    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(run.scratch_directory));
   }
   return status;
 }

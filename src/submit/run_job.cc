@@ -22,6 +22,7 @@
 #include "submit/job_results.h"
 #include "submit/job_upgrade.h"
 #include "submit/progress_display.h"
+#include "submit/validation_copy.h"
 #include "submit/warm_start.h"
 
 namespace spotps::submit {
@@ -193,6 +194,7 @@ class JobRunner {
                        upgrade_spec(options_, requested_spec, {}, /*is_sealed=*/false));
       RETURN_IF_ERROR(pack_workload(requested_spec));
     }
+    copy_validation_rows(options_, requested_spec, workload_);
     pb::Message request;
     *request.mutable_submit_request()->mutable_spec() = requested_spec;
     ASSIGN_OR_RETURN(

@@ -15,6 +15,7 @@
 #include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/prepare_job.h"
+#include "submit/validation_copy.h"
 
 namespace spotps::submit {
 namespace {
@@ -132,7 +133,7 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
 
 Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec& spec,
                                    SubsetSource get_initial_values) {
-  Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
+  Result<pb::Manifest> manifest = locate_validation_rows(options, spec);
   if (!manifest.ok()) {
     return make_error(manifest.status().code(),
                       "--validation: {}; repeat the command once it is readable, with other rows, "

@@ -872,16 +872,45 @@ def seal_job_and_delete_its_input(cluster, directory):
     return arguments
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only the exporting command reads --validation")
 def test_sealed_job_finishes_without_its_validation_input(cluster, tmp_path):
     arguments = seal_job_and_delete_its_input(cluster, tmp_path)
     submitter = cluster.run_submitter(*arguments, "--validation", tmp_path / "validation")
     assert submitter.wait_for_exit() == 0
 
 
+@pytest.mark.parametrize("is_url", [False, True], ids=["deleted file", "expired URL"])
+def test_lost_validation_rows_still_reject_the_model(storage, cluster, tmp_path, is_url):
+    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
+    inverted_rows = b"0 1:1\n1 2:1\n" * 700
+    (tmp_path / "validation").write_bytes(inverted_rows)
+    storage.put_object("/validation", inverted_rows)
+    location = f"{storage.url}/validation?Signature=1" if is_url else tmp_path / "validation"
+    arguments = ["--data", tmp_path / "input", "--output", tmp_path / "out", "--validation"]
+    cluster.seal_job(*arguments, location)
+    (tmp_path / "validation").unlink()
+    storage.select_request_fault = lambda request: "deny"
+    assert cluster.run_submitter(*arguments, tmp_path / "other").wait_for_exit() == 1
+    assert cluster.run_submitter(*arguments, location).wait_for_exit() == 3
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert report["validation_example_count"] == 1400
+    assert not (tmp_path / "out" / "converted-input").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/sealed-job-needs-its-validation.md")
+def test_other_machine_finishes_the_job_without_its_validation_input(storage, cluster, tmp_path):
+    for name in ("input", "validation"):
+        storage.put_object(f"/bucket/{name}", b"1 1:1\n0 2:1\n" * 1000)
+    arguments = ["--data", "s3://bucket/input", "--validation", "s3://bucket/validation",
+                 "--output", "s3://bucket/out", "--work-directory"]
+    cluster.seal_job(*arguments, tmp_path / "first")
+    del storage.objects["/bucket/validation"]
+    assert cluster.run_submitter(*arguments, tmp_path / "second").wait_for_exit() == 0
+
+
 def test_sealed_job_names_how_to_finish_without_its_validation(cluster, tmp_path):
     arguments = seal_job_and_delete_its_input(cluster, tmp_path)
+    shutil.rmtree(tmp_path / "out")  # It has the copy of the validation rows.
     refusal = cluster.run_submitter(*arguments, "--validation", tmp_path / "validation")
     assert refusal.wait_for_exit() == 1 and "or without --validation" in refusal.read_log()
     cluster.run_submitter(*arguments).wait_for_success()

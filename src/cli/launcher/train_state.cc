@@ -213,7 +213,8 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
     return make_errno_error("restrict access to", directory);
   }
   ASSIGN_OR_RETURN(state.is_resumable, submit::check_path_exists(directory + kLayoutFile));
-  const submit::JobCommand command{job_options, run_options, directory + kScratchDirectory,
+  run_options.scratch_directory = directory + kScratchDirectory;
+  const submit::JobCommand command{job_options, run_options, run_options.scratch_directory,
                                    /*is_job_in_output=*/run_options.output_url.empty()};
   return state.is_resumable ? resume_job(command, launch, state)
                             : create_job(command, launch, state);
