@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <optional>
+#include <system_error>
 #include <thread>
 #include <vector>
 
@@ -74,7 +75,11 @@ Status run_ordered_tasks(uint64_t task_count, int thread_count,
   OrderedTaskQueue queue(task_count, thread_count * kOutstandingTasksPerThread, run_task);
   std::vector<std::thread> threads;
   for (uint64_t index = 1; index < std::min<uint64_t>(thread_count, task_count); ++index) {
-    threads.emplace_back([&queue, index] { queue.run_thread(index); });
+    try {
+      threads.emplace_back([&queue, index] { queue.run_thread(index); });
+    } catch (const std::system_error&) {
+      break;  // Without memory for another stack, fewer threads run the tasks.
+    }
   }
   queue.run_thread(0);
   for (std::thread& thread : threads) thread.join();

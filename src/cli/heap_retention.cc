@@ -1,5 +1,6 @@
 #include "cli/heap_retention.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -36,6 +37,18 @@ void retain_whole_heap() {
   madvise(block - reinterpret_cast<uintptr_t>(block) % getpagesize(), size, MADV_HUGEPAGE);
   std::free(block);
   base::enable_heap_prefault();
+}
+
+void configure_worker_memory() {
+  if (!base::has_address_space_limit()) return retain_whole_heap();
+  mallopt(M_ARENA_MAX, 1);
+  set_heap_retention(false);
+  constexpr size_t kStackSize = 2 << 20;  // glibc's default if RLIMIT_STACK is unlimited.
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, kStackSize);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
 }
 
 }  // namespace spotps::cli

@@ -15,4 +15,8 @@ inline void set_heap_retention(bool is_retained) {
 // kernel. For processes that read input; must precede their threads. See journal/splits-input.md.
 void retain_whole_heap();
 
+// Calls retain_whole_heap, unless RLIMIT_AS or RLIMIT_DATA is set. Those count free blocks and
+// untouched stack pages, so it then reduces both. Must precede the worker's threads.
+void configure_worker_memory();
+
 }  // namespace spotps::cli

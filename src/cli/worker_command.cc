@@ -92,7 +92,7 @@ void add_worker_command(CLI::App& app) {
       ->check(CLI::Range(0, 255))
       ->capture_default_str();
   set_command_action(command, [arguments] {
-    retain_whole_heap();
+    configure_worker_memory();
     std::atomic<bool> has_spot_notice = false;
     Status status = run_worker(*arguments, has_spot_notice);
     if (status.ok() && has_spot_notice) throw CLI::RuntimeError(arguments->spot_notice_exit_status);

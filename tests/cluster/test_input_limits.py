@@ -9,7 +9,7 @@ import sys
 import pytest
 
 import spotps
-from harness import run_spotps
+from harness import make_command, run_spotps
 from job_commands import read_key_counts
 from parquet_files import write_parquet_files
 from storage_server import make_environment
@@ -192,6 +192,18 @@ def test_custom_worker_on_shuffled_parquet_survives_a_data_limit(tmp_path):
         tmp_path, input_memory_mib=0,
         command_prefix=f"env OPENBLAS_NUM_THREADS=1 prlimit --data={400 * MIB} ")
     assert "killed by signal" not in result.stderr
+
+
+def test_worker_on_shuffled_text_survives_a_data_limit(server, start_job,  # noqa: F811
+                                                       start_process):
+    features = " ".join(f"{key}:1" for key in range(1, 41))
+    server.put_object("/bucket/clicks", f"0 {features}\n1 {features}\n".encode() * 500_000)
+    train = start_job("--order", "shuffle")
+    command = make_command(["worker", "--coordinators", train.get_coordinators(), "--threads", 8])
+    cpus = ",".join(map(str, sorted(os.sched_getaffinity(0))[:3]))
+    worker = start_process(["taskset", "-c", cpus, "prlimit", f"--data={300 * MIB}", *command],
+                           make_environment(server.url))
+    worker.wait_for_success()
 
 
 def write_burst(path, long_rows):

@@ -231,6 +231,30 @@ def test_takeover_from_a_seek_point_on_a_shared_link_commits_in_time(
     check_commits_after_loss(server, start_job("--order", "time"), 0.2)
 
 
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="short runs meet their deadlines")
+def test_faster_standby_replaces_the_reader_of_a_zstd_frame(
+        server, start_job, start_spotps):  # noqa: F811
+    put_random_object(server, compress_with_zstd, 500_000)
+    train = start_job("--order", "time")
+    limit_total_rate(server, 4e6)
+    limit_response_rate = server.select_request_fault
+    slow_offsets = []
+
+    def limit_slow_worker(request):
+        if request.headers["x-amz-security-token"] == "slow":
+            slow_offsets.append(get_first_offset(request))
+            limit_response_rate(request)
+    server.select_request_fault = limit_slow_worker
+    server.token_expiration_times["slow"] = server.token_expiration_times["token"]
+    start_spotps("worker", "--coordinators", train.get_coordinators(), "--threads", 2,
+                 environment=make_environment(server.url, AWS_SESSION_TOKEN="slow"))
+    wait_until(lambda: slow_offsets)
+    train.start_workers(2)
+    check_feature_counts(train, count_keys([(row % 2, row % 50_000) for row in range(500_000)]))
+    assert max(slow_offsets) < len(server.objects["/bucket/clicks"][0]) * 0.7
+
+
 @pytest.mark.parametrize("compress, lost_index, commit_count", [
     (compress_with_gzip, 0, 1),
     pytest.param(compress_with_gzip, 65, 10, marks=mark_expected_failure(

@@ -274,6 +274,36 @@ TEST(FaultyWorkersTest, FirstGapBetweenUnitsIsNoStall) {
   EXPECT_LE(total_count, 3);  // One read for each worker.
 }
 
+// An expected failure: journal/bugs/backup-queued-behind-gaps.md.
+TEST(FaultyWorkersTest, BackupStartsInTimeAmongShortUnitsWithLongGaps) {
+  FleetSimulation fleet({.worker_count = 3,
+                         .partition_count = 8,
+                         .get_unit_time = [](protocol::UnitId) { return 20ms; }});
+  Worker& stalled_worker = fleet.get_worker(0);
+  double stall_seconds = 0;
+  std::map<protocol::UnitId, double> start_seconds;
+  fleet.on_computation = [&](Worker& worker, protocol::UnitId unit) {
+    const double now = start_seconds[unit] = fleet.get_elapsed_seconds();
+    worker.starts_attempts = false;
+    if (&worker == &stalled_worker && now > 15) {
+      stall_seconds = now;
+      return;
+    }
+    fleet.schedule(6s, [&] {
+      worker.starts_attempts = true;
+      fleet.start_next_attempt(worker);
+    });
+  };
+  fleet.run_for(21s);
+  const std::vector<Worker::Attempt> attempts = stalled_worker.attempts;
+  ASSERT_GT(stall_seconds, 0);
+  fleet.run_for(60s);
+  double max_wait_seconds = 0;
+  for (const Worker::Attempt& attempt : attempts)
+    max_wait_seconds = std::max(max_wait_seconds, start_seconds.at(attempt.unit) - stall_seconds);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_wait_seconds, 10), "");
+}
+
 TEST(FaultyWorkersTest, GrantedUnitWaitsForAtMostOneGapBetweenUnits) {
   for (const auto& [unit_time, gap] :
        {std::pair(1s, 6s), {8s, 6s}, {1s, 20s}, {8s, 12s}, {30s, 20s}}) {
