@@ -101,6 +101,7 @@ bool HeldInput::holds_any_unit(protocol::UnitRange units) const {
 void HeldInput::add_seek_hints(pb::HeldUnits& input) {
   size_t word_count = 0;
   for (auto& [split_end, standby] : standby_hints_) {
+    if (callbacks_.is_faster_standby(split_end - 1)) input.add_faster_split_ends(split_end);
     if (word_count >= kMaxReportedHintWordCount || std::exchange(standby.is_reported, true))
       continue;
     *input.add_seek_hints() = standby.hint;

@@ -44,6 +44,8 @@ struct InputCallbacks {
       get_standby_need = [](auto&&...) { return pb::HeldUnits::STANDBY_NONE; };
   std::function<void(protocol::UnitIndex, const std::vector<uint64_t>&)> on_standby_hint =
       [](auto&&...) {};
+  // See HeldUnits.faster_split_ends. Takes a unit of the split.
+  std::function<bool(protocol::UnitIndex)> is_faster_standby = [](auto) { return false; };
 };
 
 struct HeldRead {

@@ -33,10 +33,6 @@ constexpr size_t kFirstReadSize = 16 << 10;
 // The first line of a compressed file needs its whole first block.
 constexpr size_t kMaxFirstBlockSize = 256 << 10;
 
-// A zstd frame is slow to resume in beyond either limit. A read ahead can hide the download's time.
-constexpr std::chrono::seconds kMaxFrameTime(2);
-constexpr uint64_t kMaxStoredFrameSize = 256 << 20;
-
 // Identifies the size of inflate_state and the encoding of its Huffman tables in the loaded ISA-L.
 uint64_t get_inflate_layout_hash() {
   static const uint64_t kHash = [] {

@@ -10,6 +10,10 @@
 
 namespace spotps::data {
 
+// A zstd frame is slow to resume in beyond either limit. A read ahead can hide the download's time.
+inline constexpr std::chrono::seconds kMaxFrameTime(2);
+inline constexpr uint64_t kMaxStoredFrameSize = 256 << 20;
+
 // Sequential access to a file's contents, decompressed if it is gzip or zstd.
 class ByteStream {
  public:

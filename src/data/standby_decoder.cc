@@ -19,14 +19,25 @@ void StandbyDecoder::cancel_decoding() {
 }
 
 Status StandbyDecoder::advance_to(const pb::ByteStreamState& state) {
+  const auto start_time = std::chrono::steady_clock::now();
+  bool is_first_point = false;  // The prefetch hides the time to any later one.
   while (!is_suspended_) {
     const std::lock_guard lock(mutex_);
     if (!source_) {
       ASSIGN_OR_RETURN(source_, open_input_file(file_, buffer_.get()));
+      is_first_point = true;
     }
     if (stream_ && !stream_->precedes(state)) stream_.reset();
     const uint64_t text_offset = stream_ ? stream_->save_state().skipped_byte_count() : 0;
-    if (text_offset == state.skipped_byte_count()) break;
+    if (text_offset == state.skipped_byte_count()) {
+      // Below kMaxStoredFrameSize, only the reader's time can have made the point slow to resume.
+      if (is_first_point && stream_ && state.is_slow_to_resume() &&
+          stream_->get_stored_offset() - state.stored_offset() < kMaxStoredFrameSize / 2) {
+        is_faster_than_reader_ =
+            2 * (std::chrono::steady_clock::now() - start_time) < kMaxFrameTime;
+      }
+      break;
+    }
     const uint64_t offset = stream_ ? stream_->get_stored_offset() : state.stored_offset();
     const uint64_t size =
         std::max(buffer_->get_prefetch_capacity() / kRequestCount, kMinRequestSize);

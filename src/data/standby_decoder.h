@@ -18,6 +18,9 @@ class StandbyDecoder {
 
   const pb::InputFile& get_file() const { return file_; }
 
+  // Returns whether it took at most half of the other worker's time to reach its first point.
+  bool is_faster_than_reader() const { return is_faster_than_reader_; }
+
   // Lets advance_to continue after take_stream.
   void resume_decoding() { is_suspended_ = false; }
   // Interrupts advance_to, now and later.
@@ -35,6 +38,7 @@ class StandbyDecoder {
   const pb::InputFile& file_;
   const std::shared_ptr<object_store::ReadBuffer> buffer_;
   std::atomic<bool> is_suspended_ = false;
+  std::atomic<bool> is_faster_than_reader_ = false;
 
   std::mutex mutex_;
   std::unique_ptr<object_store::ByteSource> source_;

@@ -197,6 +197,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
                                                : pb::HeldUnits::STANDBY_COPY;
   }
 
+  bool is_faster_standby(uint64_t unit) {
+    const UnitInput* input = find_input(unit);
+    return input != nullptr && standby_reads_.is_faster_than_reader(*input, unit);
+  }
+
   void follow_hint(uint64_t unit, const data::SeekHint& hint) {
     if (const UnitInput* input = find_input(unit)) standby_reads_.follow_hint(*input, unit, hint);
     const std::lock_guard lock(mutex_);
@@ -825,6 +830,8 @@ pb::HeldUnits::StandbyNeed InputPipeline::get_standby_need(uint64_t unit,
                                                            const data::SeekHint& hint) const {
   return state_->get_standby_need(unit, hint);
 }
+
+bool InputPipeline::is_faster_standby(uint64_t unit) { return state_->is_faster_standby(unit); }
 
 void InputPipeline::follow_hint(uint64_t unit, const data::SeekHint& hint) {
   state_->follow_hint(unit, hint);

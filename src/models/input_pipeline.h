@@ -46,6 +46,8 @@ class InputPipeline {
   pb::HeldUnits::StandbyNeed get_standby_need(uint64_t unit, const data::SeekHint& hint) const;
   // Does that as the second worker. An empty hint ends it for the split of unit.
   void follow_hint(uint64_t unit, const data::SeekHint& hint);
+  // As StandbyReads::is_faster_than_reader.
+  bool is_faster_standby(uint64_t unit);
 
   // Returns a number that grows while rows are decoded, or requests receive bytes or responses.
   uint64_t get_progress_count() const;

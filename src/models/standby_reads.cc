@@ -57,6 +57,11 @@ std::shared_ptr<data::StandbyDecoder> StandbyReads::find_decoder(const UnitInput
   return entry == reads_.end() ? nullptr : entry->second->decoder;
 }
 
+bool StandbyReads::is_faster_than_reader(const UnitInput& input, uint64_t unit) {
+  const std::shared_ptr<data::StandbyDecoder> decoder = find_decoder(input, unit);
+  return decoder && decoder->is_faster_than_reader();
+}
+
 void StandbyReads::shut_down() {
   {
     const std::lock_guard lock(mutex_);

@@ -32,6 +32,9 @@ class StandbyReads {
   // Returns null if the split of unit has no decoder.
   std::shared_ptr<data::StandbyDecoder> find_decoder(const UnitInput& input, uint64_t unit);
 
+  // Returns whether the split of unit has a decoder, and that is faster than the split's reader.
+  bool is_faster_than_reader(const UnitInput& input, uint64_t unit);
+
   // Interrupts the threads and waits for them.
   void shut_down();
 

@@ -57,7 +57,8 @@ class WorkerInput {
              [this](protocol::UnitRange units) { pipeline_.remove_units(convert_range(units)); },
          .get_progress = [this] { return get_progress(); },
          .get_standby_need = std::bind_front(&InputPipeline::get_standby_need, &pipeline_),
-         .on_standby_hint = std::bind_front(&InputPipeline::follow_hint, &pipeline_)});
+         .on_standby_hint = std::bind_front(&InputPipeline::follow_hint, &pipeline_),
+         .is_faster_standby = std::bind_front(&InputPipeline::is_faster_standby, &pipeline_)});
   }
 
   WorkerInput(const WorkerInput&) = delete;

@@ -232,9 +232,10 @@ def test_takeover_from_a_seek_point_on_a_shared_link_commits_in_time(
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="short runs meet their deadlines")
+@pytest.mark.parametrize("latency_seconds", [0, pytest.param(1, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="the standby reaches its first point too late"))])
 def test_faster_standby_replaces_the_reader_of_a_zstd_frame(
-        server, start_job, start_spotps):  # noqa: F811
+        server, start_job, start_spotps, latency_seconds):  # noqa: F811
     put_random_object(server, compress_with_zstd, 500_000)
     train = start_job("--order", "time")
     limit_total_rate(server, 4e6)
@@ -245,6 +246,8 @@ def test_faster_standby_replaces_the_reader_of_a_zstd_frame(
         if request.headers["x-amz-security-token"] == "slow":
             slow_offsets.append(get_first_offset(request))
             limit_response_rate(request)
+        else:
+            time.sleep(latency_seconds)
     server.select_request_fault = limit_slow_worker
     server.token_expiration_times["slow"] = server.token_expiration_times["token"]
     start_spotps("worker", "--coordinators", train.get_coordinators(), "--threads", 2,

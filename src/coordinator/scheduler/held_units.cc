@@ -40,6 +40,8 @@ void Scheduler::update_held_units(WorkerState& worker, const pb::WorkerReport& r
   const pb::HeldUnits& input = report.input();
   seek_hints_.add_hints(input, {get_oldest_index(), numbering_.get_clock_begin(clock_count_)});
   adopt_standby_hints(worker, input);
+  worker.faster_split_ends.assign(input.faster_split_ends().begin(),
+                                  input.faster_split_ends().end());
   if (input.sequence() != worker.input_sequence) {
     // The report predates the last update, or that was lost.
     if (!worker.input_sent_at || now_ - *worker.input_sent_at >= rpc::kWorkerHeartbeatInterval) {

@@ -296,6 +296,16 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
     return unassign_units(worker, units, cause);
   }
   const ReadState* read = worker.find_read(units);
+  // Short runs meet their deadlines on a slow link. Only a standby shows that another is faster.
+  if (read != nullptr && move_count == 0 && units.begin == get_oldest_index() &&
+      !worker.ready_runs.overlaps(units)) {
+    const WorkerState* standby =
+        find_standby_decoder(units, {.is_retry = true, .avoided_worker_ids = {worker.id}});
+    if (standby != nullptr &&
+        std::ranges::count(standby->faster_split_ends, *find_split_end(units.begin)) > 0) {
+      return unassign_units(worker, units, cause);
+    }
+  }
   Prediction prediction;
   if (read != nullptr) prediction = timing_.predict_finish(worker, *read, move_count, now_);
   const bool is_in_window = units.begin < get_window_end(get_oldest_index());
