@@ -132,13 +132,14 @@ def test_fm_trains_if_a_few_rows_have_all_the_weight(tmp_path):
     assert predictions[sites % 2 == 1].mean() > predictions[sites % 2 == 0].mean()
 
 
-def draw_rows(seed, heavy_fraction):
+def draw_rows(seed, heavy_fraction, row_count=60_000):
     scores = np.random.default_rng(0).normal(size=2050)
     generator = np.random.default_rng(seed)
-    sites, ads = generator.integers(50, size=60_000), 50 + generator.zipf(1.3, 60_000) % 2000
-    labels = generator.random(60_000) < compute_sigmoid(scores[sites] + 0.7 * scores[ads] - 2)
+    sites = generator.integers(50, size=row_count)
+    ads = 50 + generator.zipf(1.3, row_count) % 2000
+    labels = generator.random(row_count) < compute_sigmoid(scores[sites] + 0.7 * scores[ads] - 2)
     return {"label": labels.astype(int), "site": sites, "ad": ads,
-            "w": np.where(generator.random(60_000) < heavy_fraction, 1000, 1)}
+            "w": np.where(generator.random(row_count) < heavy_fraction, 1000, 1)}
 
 
 @pytest.mark.parametrize("label", [0, 1])
@@ -172,3 +173,16 @@ def test_warm_start_tolerates_a_smaller_share_of_heavy_rows(tmp_path, earlier_fr
         return compute_log_loss(predictions, rows["label"])
 
     assert compute_loss(earlier_fraction) < 1.005 * compute_loss(0.09)
+
+
+def compute_held_out_loss(directory, name, rows, *arguments):
+    job = FinishedJob(directory / name, "--weight-column", "w", *arguments,
+                      "--data", write_csv(directory / f"{name}.csv", rows))
+    held_out = draw_rows(999, 0, 30_000)
+    predictions = job.predict_rows(write_csv(directory / "held-out.csv", held_out))
+    return compute_log_loss(predictions, held_out["label"])
+
+
+def test_decaying_weights_do_not_raise_the_learning_rate(tmp_path):
+    rows = draw_rows(11, 0, 30_000) | {"w": np.exp(np.linspace(-40, 0, 30_000))}
+    assert compute_held_out_loss(tmp_path, "out", rows) < 0.40  # Release 0.3.0 has 0.3945.

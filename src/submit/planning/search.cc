@@ -117,6 +117,21 @@ Hyperparameters make_defaults(const JobOptions& options, const pb::Workload& wor
           .order = options.order.value_or(is_shuffled ? RowOrder::kShuffle : RowOrder::kTime)};
 }
 
+// The final rows have at most twice as large a share of the row weights as they have without
+// weights. Otherwise the trials would train on much lighter rows than the job.
+size_t find_first_final_row(const SampledRows& sample) {
+  const size_t row_count = sample.input_row_count;
+  double weight_sum = 0;
+  for (size_t row = 0; row < row_count; ++row) weight_sum += sample.examples.get_weight(row);
+  double final_weight_sum = 0;
+  size_t first_row = row_count;
+  while (first_row > row_count - row_count / kHeldOutDivisor &&
+         final_weight_sum <= 2 * weight_sum / kHeldOutDivisor) {
+    final_weight_sum += sample.examples.get_weight(--first_row);
+  }
+  return first_row;
+}
+
 // The time that a model is for, which decides what is held out if there are no validation rows:
 // random rows, the final rows, or both.
 enum class Purpose { kWholePeriod, kFuture, kUnknown };
@@ -200,7 +215,7 @@ class Search {
     for (auto* rows : {&training_rows_, &held_out_rows_, &final_rows_}) rows->clear();
     row_folds_.clear();
     const size_t input_row_count = sample_.input_row_count;
-    const size_t first_final_row = input_row_count - input_row_count / kHeldOutDivisor;
+    const size_t first_final_row = find_first_final_row(sample_);
     const size_t divisor = purpose == Purpose::kUnknown ? kHeldOutDivisor : kHeldOutDivisor / 2;
     for (uint32_t row = 0; row < examples_.get_row_count(); ++row) {
       if (has_validation()) {
