@@ -186,3 +186,10 @@ def compute_held_out_loss(directory, name, rows, *arguments):
 def test_decaying_weights_do_not_raise_the_learning_rate(tmp_path):
     rows = draw_rows(11, 0, 30_000) | {"w": np.exp(np.linspace(-40, 0, 30_000))}
     assert compute_held_out_loss(tmp_path, "out", rows) < 0.40  # Release 0.3.0 has 0.3945.
+
+
+def test_heavy_tailed_weights_do_not_degrade_the_initial_model(tmp_path):
+    first_loss = compute_held_out_loss(tmp_path, "first", draw_rows(11, 0, 30_000))
+    rows = draw_rows(32, 0.001, 30_000)
+    loss = compute_held_out_loss(tmp_path, "second", rows, "--init-model", tmp_path / "first/model")
+    assert loss < 1.01 * first_loss

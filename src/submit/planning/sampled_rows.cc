@@ -110,7 +110,8 @@ std::vector<float> cap_weights(std::span<const float> labels, std::span<const fl
 void measure_weight_scale(const SampledRows& sample, pb::TrainingSettings& training) {
   // The updates of a row with a higher scaled weight can overflow.
   constexpr double kMaxScaledWeight = 1e9;
-  constexpr size_t kGroupRowCount = 512;  // Stands for the rows of one key.
+  constexpr size_t kGroupRowCount = 4096;  // Stands for the rows of a frequent key.
+  constexpr size_t kMinGroupCount = 3;     // One row must not set the groups' median.
   const models::UnitExamples& examples = sample.examples;
   training.set_weight_scale(1);
   if (examples.weights.empty() || sample.input_row_count == 0) return;
@@ -136,14 +137,16 @@ void measure_weight_scale(const SampledRows& sample, pb::TrainingSettings& train
       compute_scale(capped_weights, 0, 1), std::ranges::max(uncapped_weights) / kMaxScaledWeight));
   if (scale > 0 && std::isfinite(scale)) training.set_weight_scale(scale);
 
-  const size_t group_count = std::max<size_t>(sample.input_row_count / kGroupRowCount, 1);
-  double log_ratio_sum = 0;
+  const size_t group_count = std::max(sample.input_row_count / kGroupRowCount, kMinGroupCount);
+  std::vector<double> ratios;
   for (size_t group = 0; group < group_count; ++group) {
     const double ratio = compute_scale(uncapped_weights, group, group_count) /
                          compute_scale(capped_weights, group, group_count);
-    if (ratio > 1) log_ratio_sum += std::log(std::min(ratio, kMaxScaledWeight));
+    ratios.push_back(ratio > 1 ? std::min(ratio, kMaxScaledWeight) : 1);  // Also 1 for NaN.
   }
-  if (log_ratio_sum > 0) training.set_uncapped_scale_ratio(std::exp(log_ratio_sum / group_count));
+  const auto median = ratios.begin() + (std::ssize(ratios) - 1) / 2;
+  std::ranges::nth_element(ratios, median);
+  if (*median > 1) training.set_uncapped_scale_ratio(*median);
 }
 
 }  // namespace
