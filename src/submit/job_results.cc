@@ -168,7 +168,7 @@ Status finish_job(const RunOptions& options, client::OperatorClient& client,
       failure_reason.empty() ? pb::ControlRequest::MARK_EXPORTED : pb::ControlRequest::FAIL;
   return client
       .control_job(spec.job_id(), client::make_control_request(action, failure_reason),
-                   kFinishTimeout)
+                   std::max(kFinishTimeout, options.outage_timeout))
       .status();
 }
 

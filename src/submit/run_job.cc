@@ -58,16 +58,19 @@ bool is_duplicate_job(const RunOptions& options, const pb::JobSpec& spec,
 }
 
 // A command may have crashed between the model's publication and the log record, or have submitted
-// its job after its duplicate's publication.
+// its job after its duplicate's publication. A restore of etcd may have revived the job.
 Status finish_job_if_sealed(const RunOptions& options, const pb::ModelMetadata& metadata) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   const base::Duration timeout = std::min(options.outage_timeout, kOptionalRequestTimeout);
   ASSIGN_OR_RETURN(const pb::JobReply job, client->fetch_job(0, timeout));
   const uint64_t job_id = job.spec().job_id();
-  if (job.phase() != pb::PHASE_SEALED) return {};
-  if (job_id == metadata.job_id()) return finish_job(options, *client, job.spec(), "");
-  if (!is_duplicate_job(options, job.spec(), metadata)) return {};
+  if (job.phase() == pb::PHASE_SEALED) {
+    if (job_id == metadata.job_id()) return finish_job(options, *client, job.spec(), "");
+    if (!is_duplicate_job(options, job.spec(), metadata)) return {};
+  } else if (job_id != metadata.job_id() || !protocol::is_unfinished(job.phase())) {
+    return {};
+  }
   spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());
   return client
       ->control_job(job_id, client::make_control_request(pb::ControlRequest::CANCEL), timeout)
