@@ -12,6 +12,7 @@ from custom_jobs import run_custom_job
 
 torch = pytest.importorskip("torch")
 spotps_torch = pytest.importorskip("spotps.torch")
+torch.set_num_threads(1)
 
 KEY_COUNT = 40
 
