@@ -309,6 +309,33 @@ def test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log(jo
                and not list_stored_replicas(), "their removal")
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/withdrawal-undoes-drains.md")
+def test_servers_that_were_drained_in_a_withdrawn_branch_may_stay_stopped(job):
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)
+    job.group.kill(2)
+    log_index = job.cluster.wait_for_status()["log_index"]
+    job.start_servers((0,))  # Its registration lengthens the log of the other two coordinators.
+    job.cluster.wait_for_status(lambda status: status["log_index"] > log_index)
+    job.restart_without_disks()
+    job.start_servers((1, 2))
+    job.add_servers((3, 4))
+    wait_until(lambda: job.list_checkpoints(3) and job.list_checkpoints(4), "moved replicas")
+    for index in (1, 2):
+        job.cluster.run_command("drain-server", f"server-{index}")
+        job.cluster.servers[index].kill()
+    job.restart_with_disks(0, 1)
+    for index in (3, 4):
+        job.cluster.servers[index].kill()
+    job.start_servers((3, 4))
+    job.start_servers((0,))
+    acknowledged_count = len(job.list_acknowledged_attempts())
+    job.start_worker()
+    wait_until(lambda: len(job.list_acknowledged_attempts()) > acknowledged_count + 12,
+               "commits without the drained servers", RECOVERY_TIMEOUT_SECONDS)
+
+
 def test_recover_succeeds_although_it_withdraws_a_branch(job):
     job.restart_from_stale_log()
     job.group.write_keys(2)
