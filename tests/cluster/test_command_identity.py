@@ -914,3 +914,16 @@ def test_sealed_job_names_how_to_finish_without_its_validation(cluster, tmp_path
     refusal = cluster.run_submitter(*arguments, "--validation", tmp_path / "validation")
     assert refusal.wait_for_exit() == 1 and "or without --validation" in refusal.read_log()
     cluster.run_submitter(*arguments).wait_for_success()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/partly-deleted-validation-passes-gate.md")
+def test_partly_deleted_validation_rows_still_reject_the_model(cluster, tmp_path):
+    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
+    (tmp_path / "hour-1").write_bytes(b"0 1:1\n1 2:1\n" * 700)
+    (tmp_path / "hour-2").write_bytes(b"1 1:1\n0 2:1\n" * 100)
+    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "hour-*",
+                 "--output", tmp_path / "out"]
+    cluster.seal_job(*arguments)
+    (tmp_path / "hour-1").unlink()
+    assert cluster.run_submitter(*arguments).wait_for_exit() == 3

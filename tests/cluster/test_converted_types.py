@@ -211,3 +211,16 @@ def test_exact_identifiers_after_converted_floats_are_not_rounded(tmp_path):
     run_convert(path)
     paths = convert_days(tmp_path, [["1073741801", "1073741800"]])
     check_text_predictions(train_model(tmp_path / "out", f"{path}.spotps", *paths), paths)
+
+
+@pytest.mark.parametrize("encode", [gzip.compress, bytes], ids=["gzip", "plain"])
+def test_long_rows_of_several_files_are_sampled(tmp_path, encode):
+    def read_price_keys(text):
+        directory = tmp_path / f"input-{len(text)}"
+        directory.mkdir()
+        rows = "label,price,text\n" + f"0,1000,{text}\n1,1000.5,{text}\n" * 10
+        for index in range(8):
+            (directory / f"part-{index}").write_bytes(encode(rows.encode()))
+        return read_keys(directory, "--ignore-columns", "text")
+
+    assert read_price_keys("x" * 36_000) == read_price_keys("x")

@@ -198,3 +198,17 @@ def test_job_finishes_without_its_long_file_list(extract_job, start_nodes, tmp_p
     upgrade_jobs.write_long_list_input(tmp_path / "input")
     run_spotps(*start_nodes(job), "--output", "out")
     job.check_model()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/old-job-bytewise-order-accepted.md")
+def test_pattern_is_not_given_a_job_of_0_3_0_in_bytewise_order(extract_job, tmp_path):
+    job = extract_job("0.3.0", "text")
+    # The job's list is now in bytewise order, but its first file is last in name order.
+    spec_path = job.state_directory / "job.pb"
+    for name, new_name in [("part-0.svm", "part-09999"), ("part-10.svm", "part-90.svm"),
+                           ("part-11.svm", "part-91.svm")]:
+        (tmp_path / "input" / name).rename(tmp_path / "input" / new_name)
+        spec_path.write_bytes(spec_path.read_bytes().replace(name.encode(), new_name.encode()))
+    job.arguments = ["--data", f"{upgrade_jobs.INPUT_DIRECTORY}/*", *job.arguments]
+    assert job.start_train().wait_for_exit() == 6

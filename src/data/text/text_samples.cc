@@ -161,10 +161,17 @@ Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeade
                                       const pb::InputSchema& schema, uint64_t sample_size,
                                       const TextReservoir& reservoir, bool decompresses_file) {
   ASSIGN_OR_RETURN(const auto source, open_input_file(file));
-  ASSIGN_OR_RETURN(std::vector<std::string> windows,
-                   header.is_compressed && decompresses_file
-                       ? read_decompressed_windows(file, *source, header, sample_size)
-                       : read_windows(file, *source, header, sample_size));
+  // Windows lose their partial rows, so they grow until long rows fill half of the sample.
+  constexpr uint64_t kMaxReadSize = 256 << 20;
+  std::vector<std::string> windows;
+  for (uint64_t read_size = sample_size; read_size <= kMaxReadSize; read_size *= 4) {
+    ASSIGN_OR_RETURN(windows, header.is_compressed && decompresses_file
+                                  ? read_decompressed_windows(file, *source, header, read_size)
+                                  : read_windows(file, *source, header, read_size));
+    uint64_t byte_count = 0;
+    for (const std::string& window : windows) byte_count += window.size();
+    if (windows.size() <= 1 || 2 * byte_count >= sample_size) break;
+  }
   std::ranges::copy(reservoir.get_windows(), std::back_inserter(windows));
   NameList names = header.layout.column_names();
   if (names.empty()) {
