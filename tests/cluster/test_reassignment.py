@@ -231,6 +231,18 @@ def test_takeover_from_a_seek_point_on_a_shared_link_commits_in_time(
     check_commits_after_loss(server, start_job("--order", "time"), 0.2)
 
 
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the prefetch of later files takes most of the link")
+def test_takeover_among_several_files_on_a_shared_link_commits_in_time(
+        server, start_job):  # noqa: F811
+    put_random_object(server, compress_with_gzip, 170_000)
+    contents, _ = server.objects.pop("/bucket/clicks")
+    for index in range(8):
+        server.put_object(f"/bucket/clicks/{index}", contents)
+    check_commits_after_loss(server, start_job("--order", "time"), 0.03)
+
+
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
 @pytest.mark.parametrize("latency_seconds", [0, pytest.param(1, marks=pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="the standby reaches its first point too late"))])

@@ -284,6 +284,30 @@ def test_later_checkpoints_contradict_a_branch_that_lacks_their_server(job, tmp_
     job.finish_and_check()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="each resume repeats the log conflict of the exited server")
+def test_job_resumes_without_an_exited_server_that_has_no_replica(job):
+    job.kill_clients_and_servers()
+    job.restart_servers_and_sync((0, 1, 2))
+    job.cluster.wait_for_status(lambda status: all(
+        server["synced_replica_count"] == REPLICAS_PER_SERVER for server in status["servers"]))
+    job.group.write_keys(2)  # That log then has every commit.
+    job.group.kill(2)
+    job.add_servers((3,))
+    wait_until(lambda: job.list_checkpoints(3), "a replica on server 3")
+    job.restart_without_disks()
+    job.restart_servers_and_sync((0, 1, 2))
+    job.start_servers((3,))
+    job.cluster.servers[3].wait_for_exit()
+    job.cluster.wait_for_status(lambda status: status["phase"] == "paused")
+    acknowledged_count = len(job.list_acknowledged_attempts())
+    submitter = job.start_submitter()
+    job.start_worker()
+    wait_until(lambda: not submitter.is_running()
+               or len(job.list_acknowledged_attempts()) > acknowledged_count, "an exit or a commit")
+    assert submitter.is_running(), submitter.read_log()
+
+
 def test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log(job, tmp_path):
     def list_stored_replicas():
         return {(index, path.name.split("-")[1])
@@ -357,6 +381,36 @@ def test_returning_disk_of_an_earlier_release_is_compared(job, tmp_path):
     voter_path.write_bytes(b"")  # Releases up to 0.3.0 recorded no identity.
     job.restart_with_disks(0)
     job.finish_and_check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the withdrawal undoes the drains")
+def test_job_needs_no_server_that_a_provisional_branch_has_drained(job, tmp_path):
+    job.kill_clients_and_servers()
+    job.restart_servers_and_sync((0, 1, 2))
+    job.cluster.wait_for_status(lambda status: all(
+        server["synced_replica_count"] == REPLICAS_PER_SERVER for server in status["servers"]))
+    job.group.write_keys(2)  # That log then has every commit.
+    job.group.kill(2)
+    job.add_servers((3,))
+    wait_until(lambda: job.list_checkpoints(3), "a replica on server 3")
+    job.restart_without_disks()
+    job.restart_servers_and_sync((0, 1, 2))
+    job.add_servers((4, 5))
+    wait_until(lambda: job.list_checkpoints(4) and job.list_checkpoints(5), "moved replicas")
+    for index in (0, 1):
+        if job.cluster.run_command("drain-server", f"server-{index}", check=False).returncode == 0:
+            job.cluster.servers[index].kill()
+            shutil.rmtree(tmp_path / f"server-{index}")
+    job.start_servers((3,))
+    job.cluster.wait_for_status(lambda status: status["phase"] == "paused")
+    job.group.write_keys(2)
+    job.kill_clients_and_servers()
+    job.restart_with_disks(0, 1)
+    job.start_servers(range(6))
+    acknowledged_count = len(job.list_acknowledged_attempts())
+    job.start_worker()
+    wait_until(lambda: len(job.list_acknowledged_attempts()) > acknowledged_count,
+               "a new commit", RECOVERY_TIMEOUT_SECONDS)
 
 
 def test_returning_log_that_is_not_longer_stops_no_member(job):
