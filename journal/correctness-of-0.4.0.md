@@ -5,8 +5,8 @@ README lists those that remain.
 
 ## What the tests of the fixes showed
 
-Four groups of three testers covered the core, the clients and the operator's tools, and found 28, 16, 19 and 28 more bugs. Further testers
-read each batch of fixes and tried to break it. About 60 of all these finds were regressions, which had passed the project's tests.
+Five groups of three testers covered the core, the clients and the operator's tools, and found 28, 16, 19, 28 and 27 more bugs. Further testers
+read each batch of fixes and tried to break it. About 75 of all these finds were regressions, which had passed the project's tests.
 Most were of two kinds:
 
 - A new check refused legal input, or blocked a publication: JSON cells, renewed URLs, a deleted file's 410, a private file list.
@@ -18,7 +18,11 @@ on the same input before changing one.
 At c3973a5, a recorded history of 11 jobs, 31,195 saved pushes and 40,574 pulls under 240 machine faults, with power losses of ext4, EIO, and
 full and frozen disks, had no lost or repeated push and no stale read. Its checker caught seven kinds of planted violation. Four reassignments
 took 11 to 15 s, all during overlapping faults of coordinators. 112 chained nights under kills and duplicates were exact, as were 4,200 consecutive jobs.
-At 1a906c4, another tester's history of 19,991 pushes under 60 faults, over TLS, had no violation.
+At 1a906c4, another tester's history of 19,991 pushes under 60 faults, over TLS, had no violation. Nor had one of 263 jobs and 25,559 pushes under
+about 2,100 faults at c89272b, or one of 6,070 pulls under 12 faults at 3021573.
+
+Two coordinators that start on empty directories remain the weakest part. Each of four fixes to their provisional branch left or made another
+case of severity 1, the last being [a drain in that branch](bugs/withdrawal-undoes-drains.md).
 
 Three tests of CI failed only now and then, and each had found a bug: [a stale error](bugs/resume-misses-rollback-report.md),
 [idle workers](bugs/failed-readers-never-retried.md) and [a hang after `fork`](bugs/train-hangs-in-fork-handler.md). Running 32 copies of a test at once reproduces such a failure in a minute.
@@ -33,6 +37,7 @@ Three tests of CI failed only now and then, and each had found a bug: [a stale e
 | 2732260, which also hashes local input whole | 2.38 (2.34-2.51) | 2.26 (2.17-2.32) |
 | 8c84992 | 2.52 (2.37-2.61) | 2.43 (2.27-2.50) |
 | 160fd44 | 2.42 (2.30-2.54) | 2.27 (2.24-2.37) |
+| 3021573 | 2.50 (2.43-2.62) | 2.36 (2.35-2.47) |
 
 Log-loss is unchanged. Single fixes and later commits were not timed. Running a small job one unit at a time is dear with a small
 `--unit-size`: 500,000 rows in units of 100 took 85 s instead of 11 s, in one run on a loaded machine.
@@ -44,15 +49,28 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
 - The quality suite was compared with 0.3.0 at c3973a5, without real data and 25M rows: 108 of 109 cases were within 0.06%. One `fm` case was 0.12% worse,
   and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 1fdf8bf.
 - `tools/check-threads` last ran at 3250bb1, and the fuzzers for 90 s each at d23441a, with no finding. The long night with real processes has not run since 0.3.0.
-- [One fix](bugs/nested-url-hashing-aborts-submitter.md) has no test that fails without it.
+- Simulation seeds 1 to 100,000 passed at 3021573. The wire fuzzer has not been built since it generates `kRenew`.
+- In a minimal Debian 12 root at 75c1197, `make demo` passed. `make test` had one failure, a race in `test_servers_may_have_been_on_the_unmounted_disks_too`
+  that is fixed; it was not repeated there.
+- No tester has tried 1e742aa, 0575691 or [the sample of long rows](bugs/long-rows-leave-empty-sample.md). Testers only read adba573, ff6e50a, f590320, 7c1216f and f7f00ee.
+- A provisional branch recycles its WAL if a stage waits for disk space; that has no test.
+- [Deep models under delay](bugs/known-K20-deep-models-under-delay.md) and [a lost file list of 0.2.0](bugs/old-job-needs-its-output.md) had no further attempt.
 - Testers only read 31acf10, e2dd0e8, 145727a, c220f14 and 776168b, and parts of a6ec578, b6b4014 and af86906. None has tried the fixes of
   [a repeated index](bugs/repeated-index-drops-first-features.md) and [float16](bugs/default-float16-backward-raises.md).
 
 ## Leads
 
-- A second command that names a temporary copy of the input may redirect a running job to that copy.
-- A submitter that is suspended for a whole other job, just before it submits, misses that job's model in a wildcard `--init-model`.
-- A transient 403 during the write probe is reported as a store without conditional writes.
+- The fleet simulation moves the input of three healthy readers 3.5 s after its start.
+- A remote compressed file is typed from its first 8 MiB, so its types can differ from a local copy's.
+- `--list-separator` on a converted warm start replaces the model's. Such a warm start can also make an optional column required.
+- A repeated command cancels a published job that a restore has revived, even if a submitter with another `--output` is attached.
+- A submitter that is suspended for over 5 s can lose its job to one with another `--output`.
+- With 0.1% of very heavy rows, a second night made a model up to 2.9% worse. The gate cannot reject a model if one row has most of the weight.
+- An isolated source of replicas gets healthy receivers evicted. An active coordinator without servers resigns only after 8 s, and several gaps
+  in commits with an external etcd exceeded 3.1 s.
+- Once, a job that was submitted just after three servers had died waited for two of them.
+- A second lost zstd reader stopped commits for 15 s, under heavy load. A custom worker aborted under a `ulimit -v` of 1.2 GB.
+- An outage timeout of 5 s took 25 s against a hung store. A CSV file with one column and a tab in a cell is refused.
 - Commits once stopped for 12.6 s after one etcd member was cut off, on an overloaded machine; 20 more cuts did not repeat it.
 - A worker's name lookups of over 4 s may evict a healthy server. The counter records of a large fleet with splits were not measured.
 - `train` takes 2.6 GB to convert a burst of long rows.

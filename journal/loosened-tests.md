@@ -77,6 +77,21 @@ Other testers read the changes from f13b4af on:
 | A server's exit after its credentials are replaced | The server had a job | **Was weaker.** Both cases now run. |
 | `test_scaling_a_real_column_does_not_change_the_loss` | The scale 1e-12 is expected to fail, and 1e-8 is added | **Weaker,** and [a known issue](bugs/small-values-are-not-learnt.md): that part of the fix ruined other models, and was undone. |
 
+Others read the changes from c89272b to 3021573:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FirstGapBetweenUnitsIsNoStall`, an expected failure | Allows the three reassignments that occur before any gap, and no others | **Weaker:** it allowed none. Those three are a lead. |
+| `test_two_coordinators_continue_if_the_third_dies_during_log_comparison`, an expected failure | They must continue only if the third's log is not longer | **Weaker, and kept:** continuing would discard commits. |
+| Five tests of an embedding's gradients | Cases that look like a compressed gradient may push a discarded pass, or are expected to fail | **Weaker,** and [a known issue](bugs/zero-grad-keeps-failed-backward.md): the exact rule lost gradients that 0.3.0 pushes. |
+| `test_duration_has_one_key_in_files_with_different_units`, an expected failure | Compares under one model | Narrower. Another test requires the refusal of separate conversions. |
+| The test for libstdc++ 11, an expected failure | Checks the bundled package | Narrower: the wheel is what failed. |
+| `test_gradients_can_be_deep_copied` | Some elements are nonzero, and all are unchanged | One reviewer found it stricter, and one weaker. |
+| `test_predict_sorts_an_expanded_pattern` | The opposite expectation | [The user's decision](bugs/predict-reorders-named-files.md) |
+| The checker's changed object; the sealed job without validation; servers on unmounted disks | An earlier change; the copy is deleted too; a wait for their start | As strict |
+
+Nobody has checked one later change: `test_job_of_release_0_3_keeps_its_bits` omits a new archive, which lacks the state of `train` and has its own test.
+
 ## Mutations
 
 Each of the 29 mutations of `tools/check_mutations.py` was built, and was caught within 2,617 seeds; the unchanged code passed
