@@ -6,7 +6,7 @@ README lists those that remain.
 ## What the tests of the fixes showed
 
 Five groups of three testers covered the core, the clients and the operator's tools, and found 28, 16, 19, 28 and 27 more bugs. Further testers
-read each batch of fixes and tried to break it. About 75 of all these finds were regressions, which had passed the project's tests.
+read each batch of fixes and tried to break it. About 80 of all these finds were regressions, which had passed the project's tests.
 Most were of two kinds:
 
 - A new check refused legal input, or blocked a publication: JSON cells, renewed URLs, a deleted file's 410, a private file list.
@@ -47,7 +47,7 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
 - `tools/check-history`: 17 scenarios passed with the bound 1 only, most of them before 1d1da55. `large_updates` failed once, with a stall of 13 s at a
   load average of 200, and passed its one rerun; the cause was not established. `paused_splits` [sometimes fails](bugs/paused-splits-slow-under-faults.md).
 - The quality suite was compared with 0.3.0 at c3973a5, without real data and 25M rows: 108 of 109 cases were within 0.06%. One `fm` case was 0.12% worse,
-  and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 1fdf8bf.
+  and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 9e1c1a7.
 - `tools/check-threads` last ran at 3250bb1, and the fuzzers for 90 s each at d23441a, with no finding. The long night with real processes has not run since 0.3.0.
 - Simulation seeds 1 to 100,000 passed at 3021573. The wire fuzzer has not been built since it generates `kRenew`.
 - In a minimal Debian 12 root at 75c1197, `make demo` passed. `make test` had one failure, a race in `test_servers_may_have_been_on_the_unmounted_disks_too`
