@@ -49,6 +49,8 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
 - The quality suite was compared with 0.3.0 at c3973a5, without real data and 25M rows: 108 of 109 cases were within 0.06%. One `fm` case was 0.12% worse,
   and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 9e1c1a7.
 - `tools/check-threads` last ran at 3250bb1, and the fuzzers for 90 s each at d23441a, with no finding. The long night with real processes has not run since 0.3.0.
+- The testers' original scripts: 147 of 151 passed at 9e1c1a7, beside a running CI. Two show known issues.
+  cancel-large-snapshot failed its setup and passed its rerun. In returning-coordinator-leaves-one-voter the job did not end within 150 s; 8 of 8 reruns passed, and the cause was not established.
 - Simulation seeds 1 to 100,000 passed at 3021573. The wire fuzzer has not been built since it generates `kRenew`.
 - In a minimal Debian 12 root at 75c1197, `make demo` passed. `make test` had one failure, a race in `test_servers_may_have_been_on_the_unmounted_disks_too`
   that is fixed; it was not repeated there.
