@@ -159,6 +159,18 @@ def test_one_huge_weight_does_not_ruin_or_reject_the_model(tmp_path, outlier_inp
     assert compute_loss(1_000_000) < 1.005 * compute_loss(1)
 
 
+@pytest.mark.parametrize("model, heavy_labels", [("lr", [0]), ("fm", [0, 1, 0])])
+def test_huge_validation_weights_do_not_hide_a_ruined_model(tmp_path, model, heavy_labels):
+    rows, held_out = draw_rows(1, 0, 10_000), draw_rows(2, 0, 10_000)
+    rows["label"] = 1 - rows["label"]
+    for index, label in enumerate(heavy_labels, 5000):
+        held_out["w"][index], held_out["label"][index] = 1_000_000, label
+    job = FinishedJob(tmp_path / "out", "--model", model, "--weight-column", "w",
+                      "--data", write_csv(tmp_path / "train.csv", rows), "--validation",
+                      write_csv(tmp_path / "held-out.csv", held_out), expected_status=3)
+    assert "worse than a constant prediction: on 10000 validation rows" in job.log
+
+
 @pytest.mark.parametrize("earlier_fraction", [0.11, 0.3, 1])
 def test_warm_start_tolerates_a_smaller_share_of_heavy_rows(tmp_path, earlier_fraction):
     def compute_loss(first_fraction):

@@ -109,6 +109,43 @@ TEST(LossComparisonTest, RejectsASingleEnormousPrediction) {
   }
 }
 
+TEST(LossComparisonTest, HeavyTailedWeightsRarelyRejectTheTrueMean) {
+  for (const pb::ModelKind kind : {pb::MODEL_LR, pb::MODEL_MF}) {
+    for (const int row_count : {10, 40, 100, 1000}) {
+      const double rate = measure_rejection_rate(
+          kind, row_count, [](std::mt19937_64& generator, LossAccumulator& losses) {
+            const float weight = std::lognormal_distribution<float>(0, 4)(generator);
+            losses.add_example(0.5F, std::bernoulli_distribution(0.5)(generator), weight);
+          });
+      fmt::print("{} rows: {:.3f}% rejected\n", row_count, 100 * rate);
+      EXPECT_LE(rate, 0.01);
+    }
+  }
+}
+
+TEST(LossComparisonTest, ADominantRowDoesNotDecideTheComparison) {
+  for (const pb::ModelKind kind : {pb::MODEL_LR, pb::MODEL_MF}) {
+    for (const int dominant_row : {0, 501, 999}) {
+      for (const float error : {0.1F, 0.9F}) {
+        LossAccumulator losses(kind);
+        for (int row = 0; row < 1000; ++row) {
+          losses.add_example(std::abs(row % 2 - error), row % 2, row == dominant_row ? 1e9F : 1);
+        }
+        EXPECT_EQ(losses.compare_with_constant().is_significantly_worse(), error > 0.5F);
+      }
+    }
+  }
+}
+
+TEST(LossComparisonTest, AFewHeavyClicksRarelyRejectTheTrueMean) {
+  const double rate = measure_rejection_rate(
+      pb::MODEL_LR, 2000, [](std::mt19937_64& generator, LossAccumulator& losses) {
+        const bool is_click = std::bernoulli_distribution(0.005)(generator);
+        losses.add_example(0.5F, is_click, is_click ? 199 : 1);
+      });
+  EXPECT_LE(rate, 0.01);
+}
+
 TEST(QualityMetricsTest, AWeightCountsAsRepeatedRows) {
   QualityMetrics weighted_metrics(pb::MODEL_LR);
   QualityMetrics repeated_metrics(pb::MODEL_LR);
