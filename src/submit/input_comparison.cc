@@ -137,13 +137,14 @@ bool has_bytes_at(pb::InputFile file, const std::string& path) {
 }
 
 // Release 0.3.0 listed a location in name order. Earlier ones sorted a pattern's matches bytewise,
-// and then each directory's entries.
-bool has_listing_order(const std::vector<std::string>& paths) {
+// and then each directory's entries. Only their manifests lack position_hash, even once converted.
+bool has_listing_order(const std::vector<std::string>& paths, const pb::Manifest& manifest) {
   const auto is_descending = [](const std::string& left, const std::string& right) {
     return left > right && std::filesystem::path(left) > std::filesystem::path(right);
   };
   return std::ranges::is_sorted(paths, object_store::precedes_in_name_order) ||
-         std::ranges::adjacent_find(paths, is_descending) == paths.end();
+         (manifest.position_hash() == 0 &&
+          std::ranges::adjacent_find(paths, is_descending) == paths.end());
 }
 
 }  // namespace
@@ -360,7 +361,8 @@ bool follows_location_order(const data::InputOptions& input, const pb::Manifest&
     }
   }
   return std::ranges::is_sorted(indexes) &&
-         std::ranges::all_of(paths_by_location, has_listing_order);
+         std::ranges::all_of(paths_by_location,
+                             [&](const auto& paths) { return has_listing_order(paths, manifest); });
 }
 
 Status check_input_is_comparable(const pb::JobSpec& spec, const pb::Workload& workload) {

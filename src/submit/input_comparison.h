@@ -46,7 +46,7 @@ bool names_stored_urls(const JobCommand& command, const pb::Workload& workload);
 bool has_same_files(const pb::Manifest& left, const pb::Manifest& right, bool compares_order);
 
 // Returns whether manifest's files are in the order of the first of input's locations that lists
-// each. One location's files may be in the order in which any release lists them.
+// each. One location's files are in name order, or as the manifest's release listed them.
 bool follows_location_order(const data::InputOptions& input, const pb::Manifest& manifest);
 
 // For a command that is not the job's own: returns kOtherJobUnfinished if the job's workers read

@@ -200,8 +200,6 @@ def test_job_finishes_without_its_long_file_list(extract_job, start_nodes, tmp_p
     job.check_model()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/old-job-bytewise-order-accepted.md")
 def test_pattern_is_not_given_a_job_of_0_3_0_in_bytewise_order(extract_job, tmp_path):
     job = extract_job("0.3.0", "text")
     # The job's list is now in bytewise order, but its first file is last in name order.
