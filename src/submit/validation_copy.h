@@ -10,8 +10,13 @@ namespace spotps::submit {
 void copy_validation_rows(const RunOptions& options, const pb::JobSpec& spec,
                           const pb::Workload& workload);
 
-// As make_validation_manifest. If a location is deleted or its URL has expired, returns the copy
-// that was made for the same job and locations, if there is one.
-Result<pb::Manifest> locate_validation_rows(const RunOptions& options, const pb::JobSpec& spec);
+struct ValidationRows {
+  pb::Manifest manifest;
+  Status source_status;  // If it is an error, manifest is that of the copy.
+};
+
+// As make_validation_manifest. If a location or some of the files are deleted, or a URL has
+// expired, returns the copy that was made for the same job and locations, if there is one.
+Result<ValidationRows> locate_validation_rows(const RunOptions& options, const pb::JobSpec& spec);
 
 }  // namespace spotps::submit

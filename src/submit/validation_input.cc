@@ -68,7 +68,11 @@ Result<std::optional<pb::Manifest>> read_dropped_features(const RunOptions& opti
                                   get_validation_scratch_directory(options) + "/init-model");
   const Status status =
       manifest.ok() ? collect_keys(options, *manifest, collector) : manifest.status();
-  if (status.ok()) return std::optional(*std::move(manifest));
+  if (status.ok()) {
+    // The copy lacks these features, and the remaining files have other rows than it.
+    RETURN_IF_ERROR(name_option("--validation", input.source_status));
+    return std::optional(*std::move(manifest));
+  }
   if (status.code() != ErrorCode::kInvalidArgument) return status;
   spdlog::warn("--init-model is scored without the features that this job drops: {}",
                status.message());
@@ -133,14 +137,15 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
 
 Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec& spec,
                                    SubsetSource get_initial_values) {
-  Result<pb::Manifest> manifest = locate_validation_rows(options, spec);
-  if (!manifest.ok()) {
-    return make_error(manifest.status().code(),
+  Result<ValidationRows> rows = locate_validation_rows(options, spec);
+  if (!rows.ok()) {
+    return make_error(rows.status().code(),
                       "--validation: {}; repeat the command once it is readable, with other rows, "
                       "or without --validation to judge the model by its training loss",
-                      manifest.status().message());
+                      rows.status().message());
   }
-  ValidationInput input = {.manifest = *std::move(manifest)};
+  ValidationInput input = {.manifest = std::move(rows->manifest),
+                           .source_status = rows->source_status};
   KeyCollector collector(spec.shard_count());
   RETURN_IF_ERROR(name_option("--validation", collect_keys(options, input.manifest, collector)));
   if (!compares_with_initial_model(options, spec)) {

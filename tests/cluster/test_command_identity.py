@@ -916,8 +916,6 @@ def test_sealed_job_names_how_to_finish_without_its_validation(cluster, tmp_path
     cluster.run_submitter(*arguments).wait_for_success()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/partly-deleted-validation-passes-gate.md")
 def test_partly_deleted_validation_rows_still_reject_the_model(cluster, tmp_path):
     (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
     (tmp_path / "hour-1").write_bytes(b"0 1:1\n1 2:1\n" * 700)
@@ -927,3 +925,36 @@ def test_partly_deleted_validation_rows_still_reject_the_model(cluster, tmp_path
     cluster.seal_job(*arguments)
     (tmp_path / "hour-1").unlink()
     assert cluster.run_submitter(*arguments).wait_for_exit() == 3
+
+
+@pytest.mark.parametrize("deleted_names, written_name, expected_status, expected_row_count", [
+    (["hour-1"], "hour-3", 3, 1600), ([], "hour-3", 3, 1700), (["hour-1"], "hour-2", 0, 100),
+    ([], "hour-1", 0, 300)], ids=["rotated", "extended", "replaced", "corrected"])
+def test_validation_copy_replaces_only_deleted_files(cluster, tmp_path, deleted_names, written_name,
+                                                     expected_status, expected_row_count):
+    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
+    (tmp_path / "hour-1").write_bytes(b"0 1:1\n1 2:1\n" * 700)
+    (tmp_path / "hour-2").write_bytes(gzip.compress(b"1 1:1\n0 2:1\n" * 100))
+    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "hour-*",
+                 "--output", tmp_path / "out"]
+    cluster.seal_job(*arguments)
+    for name in deleted_names:
+        (tmp_path / name).unlink()
+    (tmp_path / written_name).write_bytes(b"1 1:1\n0 2:1\n" * 50)
+    assert cluster.run_submitter(*arguments).wait_for_exit() == expected_status
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert report["validation_example_count"] == expected_row_count
+
+
+def test_validation_copy_is_not_compared_with_predictions_of_other_rows(cluster, tmp_path):
+    for name, repeat_count in [("input", 1000), ("hour-1", 700), ("hour-2", 100)]:
+        (tmp_path / name).write_text("label,site,user\n" + "1,a,x\n0,b,y\n" * repeat_count)
+    arguments = ["--data", tmp_path / "input"]
+    cluster.run_job(*arguments, "--output", tmp_path / "initial").wait_for_success()
+    arguments += ["--init-model", tmp_path / "initial" / "model", "--ignore-columns", "user",
+                  "--validation", tmp_path / "hour-*", "--output", tmp_path / "out"]
+    cluster.seal_job(*arguments)
+    (tmp_path / "hour-1").unlink()
+    refusal = cluster.run_submitter(*arguments)
+    assert refusal.wait_for_exit() == 1 and "--max-regression inf" in refusal.read_log()
+    cluster.run_submitter(*arguments, "--max-regression", "inf").wait_for_success()
