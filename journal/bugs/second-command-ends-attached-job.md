@@ -16,3 +16,5 @@ coordinator assumes that it has just been renewed.
 
 **Cost:** four small requests per second, and two new message types. A command with other paths waits up to 5 s after the submitter's loss or a failover. A
 submitter whose output hangs must exit or be stopped first. One that is suspended or cut off for 5 s cannot be told from a dead one, and can still lose its job.
+That breaks no promise: another `--output` must be able to finish the job of a dead submitter, and it gets the complete model. The suspended command exits with 1
+("another command has ended job"), publishes nothing, and trains again if it is repeated (`test_suspended_submitter_reports_the_takeover_of_its_job`).

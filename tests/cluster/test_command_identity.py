@@ -958,3 +958,17 @@ def test_validation_copy_is_not_compared_with_predictions_of_other_rows(cluster,
     refusal = cluster.run_submitter(*arguments)
     assert refusal.wait_for_exit() == 1 and "--max-regression inf" in refusal.read_log()
     cluster.run_submitter(*arguments, "--max-regression", "inf").wait_for_success()
+
+
+def test_suspended_submitter_reports_the_takeover_of_its_job(cluster, tmp_path):
+    arguments = ["--model", "integer", "--data", write_parts(tmp_path / "input", [10], bytes),
+                 "--output"]
+    submitter = cluster.start_submitter(*arguments, tmp_path / "out")
+    cluster.wait_for_phase("running")
+    submitter.send_signal(signal.SIGSTOP)
+    cluster.run_job(*arguments, tmp_path / "other").wait_for_success()
+    submitter.send_signal(signal.SIGCONT)
+    assert submitter.wait_for_exit() == 1 and "another command has ended" in submitter.read_log()
+    assert not (tmp_path / "out" / "model").exists()
+    cluster.run_job(*arguments, tmp_path / "out").wait_for_success()
+    assert read_key_counts(tmp_path / "other") == read_key_counts(tmp_path / "out") == {0: 10}
