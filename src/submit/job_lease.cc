@@ -23,10 +23,11 @@ pb::Message make_lease_request(const RunOptions& options, const pb::JobSpec& spe
 
 }  // namespace
 
-Status acquire_job_lease(const RunOptions& options, client::OperatorClient& client,
-                         const pb::JobSpec& spec) {
-  const pb::Message request = make_lease_request(options, spec);
-  if (request.lease_request().is_own_command()) return {};
+Status wait_for_job_lease(const RunOptions& options, client::OperatorClient& client,
+                          const pb::JobSpec& spec) {
+  if (options.owns_cluster) return {};
+  pb::Message request = make_lease_request(options, spec);
+  request.mutable_lease_request()->clear_is_own_command();
   const base::TimePoint deadline = std::chrono::steady_clock::now() + rpc::kJobLeaseDuration;
   uint64_t previous_renewal_count = UINT64_MAX;
   while (true) {
@@ -50,6 +51,12 @@ Status acquire_job_lease(const RunOptions& options, client::OperatorClient& clie
     previous_renewal_count = lease.renewal_count();
     RETURN_IF_ERROR(client.sleep_for(kLeaseRequestInterval));
   }
+}
+
+Status acquire_job_lease(const RunOptions& options, client::OperatorClient& client,
+                         const pb::JobSpec& spec) {
+  if (make_lease_request(options, spec).lease_request().is_own_command()) return {};
+  return wait_for_job_lease(options, client, spec);
 }
 
 Status renew_job_lease(const RunOptions& options, const pb::JobSpec& spec) {

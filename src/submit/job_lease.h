@@ -7,8 +7,11 @@
 namespace spotps::submit {
 
 // Waits while the lease of a lost submitter expires. Returns kOtherJobUnfinished if a command with
-// another output keeps renewing it, or has ended the job. Returns at once for the job's own
-// command.
+// another output keeps renewing it, or has ended the job.
+Status wait_for_job_lease(const RunOptions& options, client::OperatorClient& client,
+                          const pb::JobSpec& spec);
+
+// As wait_for_job_lease, but returns at once for the job's own command.
 Status acquire_job_lease(const RunOptions& options, client::OperatorClient& client,
                          const pb::JobSpec& spec);
 

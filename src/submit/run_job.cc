@@ -65,12 +65,13 @@ Status finish_job_if_sealed(const RunOptions& options, const pb::ModelMetadata& 
   const base::Duration timeout = std::min(options.outage_timeout, kOptionalRequestTimeout);
   ASSIGN_OR_RETURN(const pb::JobReply job, client->fetch_job(0, timeout));
   const uint64_t job_id = job.spec().job_id();
-  if (job.phase() == pb::PHASE_SEALED) {
-    if (job_id == metadata.job_id()) return finish_job(options, *client, job.spec(), "");
-    if (!is_duplicate_job(options, job.spec(), metadata)) return {};
-  } else if (job_id != metadata.job_id() || !protocol::is_unfinished(job.phase())) {
-    return {};
-  }
+  const bool is_sealed = job.phase() == pb::PHASE_SEALED;
+  const bool is_published = job_id == metadata.job_id();
+  if (!protocol::is_unfinished(job.phase())) return {};
+  if (!is_published && !(is_sealed && is_duplicate_job(options, job.spec(), metadata))) return {};
+  // This command has its model, so it does not preempt one that still needs the job.
+  RETURN_IF_ERROR(wait_for_job_lease(options, *client, job.spec()));
+  if (is_published && is_sealed) return finish_job(options, *client, job.spec(), "");
   spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());
   return client
       ->control_job(job_id, client::make_control_request(pb::ControlRequest::CANCEL), timeout)

@@ -14,14 +14,18 @@ class JobCluster:
     def __init__(self, start_spotps, directory, server_environment=None):
         self._start_spotps = start_spotps
         self._directory = directory
-        host = allocate_loopback_host()
-        self.address = f"{host}:7001"
+        self._host = allocate_loopback_host()
+        self.address = f"{self._host}:7001"
         self.start_coordinator()
-        for index in range(2):
-            self.start_command("server", "--listen", f"{host}:0", "--machine", index, "--threads",
-                               1, "--data-directory", directory / f"server-{index}",
-                               environment=server_environment)
+        self.start_servers(server_environment)
         wait_until(lambda: get_status(self.address), "the coordinator is active")
+
+    def start_servers(self, environment=None):
+        self.servers = [
+            self.start_command("server", "--listen", f"{self._host}:0", "--machine", index,
+                               "--threads", 1, "--data-directory",
+                               self._directory / f"server-{index}", environment=environment)
+            for index in range(2)]
 
     def start_coordinator(self):
         self.coordinator = self.start_command(

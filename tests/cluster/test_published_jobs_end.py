@@ -1,13 +1,18 @@
 """A job whose model is published does not hold the cluster."""
 
+import contextlib
 import shutil
 import time
 
 import pytest
 
-from job_commands import JobCluster, RequestBarrier, make_rows, use_storage
+from harness import wait_until
+from job_commands import JobCluster, RequestBarrier, make_rows, read_key_counts, use_storage
 from storage_server import StorageServer
 from test_publication import is_write_of, make_night_arguments
+
+JOB_ARGUMENTS = ["--model", "integer", "--data", "s3://bucket/day-1/"]
+OWN_ARGUMENTS = [*JOB_ARGUMENTS, "--output", "s3://bucket/out"]
 
 
 @pytest.fixture
@@ -50,3 +55,53 @@ def test_repeated_command_ends_a_published_job_that_a_restore_has_revived(cluste
     assert cluster.get_status()["phase"] in ("running", "paused")
     cluster.run_submitter(*make_night_arguments(1)).wait_for_success()
     assert cluster.get_status()["phase"] == "cancelled"
+
+
+def test_repeated_command_leaves_a_revived_job_to_an_attached_submitter(storage, start_spotps,
+                                                                        tmp_path):
+    cluster = JobCluster(start_spotps, tmp_path / "nodes")
+
+    @contextlib.contextmanager
+    def stop_nodes():
+        for node in (cluster.coordinator, *cluster.servers):
+            node.kill()
+        yield
+        cluster.start_coordinator()
+        cluster.start_servers()
+
+    cluster.abandon_job(*OWN_ARGUMENTS)
+    with stop_nodes():
+        shutil.copytree(tmp_path / "nodes", tmp_path / "backup")
+    cluster.run_job(*OWN_ARGUMENTS).wait_for_success()
+    with stop_nodes():
+        (tmp_path / "nodes").rename(tmp_path / "replaced")
+        (tmp_path / "backup").rename(tmp_path / "nodes")
+    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", tmp_path / "other")
+    wait_until(lambda: "resuming job" in other_submitter.read_log(), "the job is resumed")
+    cluster.run_submitter(*OWN_ARGUMENTS).wait_for_success()
+    cluster.start_worker()
+    other_submitter.wait_for_success()
+    assert read_key_counts(tmp_path / "other") == {1: 10}
+
+
+def test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter(storage, cluster):
+    own_barrier = RequestBarrier(lambda request: is_write_of(request, "model.json"))
+    storage.select_request_fault = own_barrier
+    cluster.start_worker()
+    submitter = cluster.start_submitter(*OWN_ARGUMENTS)
+    own_barrier.wait_for_request()
+    cluster.coordinator.kill()
+    own_barrier.release_requests()
+    wait_until(lambda: "Model: " in submitter.read_log(), "the model is published")
+    submitter.kill()
+    cluster.start_coordinator()
+
+    other_barrier = RequestBarrier(
+        lambda request: request.command == "PUT" and "/other/report" in request.path)
+    storage.select_request_fault = other_barrier
+    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", "s3://bucket/other")
+    other_barrier.wait_for_request()
+    cluster.run_submitter(*OWN_ARGUMENTS).wait_for_success()
+    other_barrier.release_requests()
+    other_submitter.wait_for_success()
+    assert cluster.get_status()["phase"] == "exported"
