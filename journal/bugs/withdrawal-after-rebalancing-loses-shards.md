@@ -15,5 +15,4 @@ server recycled the WAL segments of attempts that the branch had aborted, and th
 Until a branch's first commit, a server now removes no shard's checkpoint and recycles no WAL segment. The WAL yields only to a stage that
 waits for disk space, because the branch could otherwise never commit.
 
-**Cost:** after a recovery from one disk, that space is freed only with the first commit. A withdrawal undoes the branch's drains, and the
-job then needs those servers' directories again.
+**Cost:** after a recovery from one disk, that space is freed only with the first commit. [A drain](withdrawal-undoes-drains.md) waits for it too.

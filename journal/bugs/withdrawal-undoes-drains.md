@@ -1,16 +1,22 @@
 # The withdrawal of a provisional branch undoes its drains
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the fixer of the commit log, by reading, and the tester of the last fixes
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_servers_that_were_drained_in_a_withdrawn_branch_may_stay_stopped`, `test_job_needs_no_server_that_a_provisional_branch_has_drained`
-- **Known issue:** If two coordinators start on empty directories, two servers are drained before the next commit, and the coordinators' disks then return, the job needs those servers' directories again. Keep them until a unit has committed.
+- **Test:** `tests/cluster/test_unmounted_disks.py::test_job_continues_when_disks_return_after_drains`, `test_job_needs_no_server_that_a_provisional_branch_has_drained`, `test_drain_in_a_provisional_branch_completes_with_the_first_commit`
 
 [Any longer log outranks a branch without commits](returning-disks-with-equal-work-lose-job.md), and that log still names the drained servers as holders.
-In one of three runs of the test, nothing committed without them. Release 0.3.0 withdraws nothing, so this is a cost of that fix, whose bug needed no drain.
+Release 0.3.0 withdraws nothing, so this is a cost of that fix, whose bug needed no drain.
 The tester deleted two drained servers, and a later server then paused the branch: 4 of 24 shards had no intact copy in both runs.
 
-No fix was tried. `drain-server` could be refused while the term has a `branch_origin`.
+While the term has a `branch_origin`, no server is now `drained`, and `drain-server` does not succeed. The replicas still move.
+The command then waits for a commit; if the job has no worker or is not running, it exits with 1 and says why.
 
-**Cost:** none.
+The first of the tests replaces an expected failure that failed for another reason. Its branch had synced every shard and was kept, so
+server 0 paused the job whenever it had written a checkpoint under the other log. It now starts on an empty directory, as the manual requires.
+
+Rejected: making the branch final with a drain. That would discard the acknowledged commits on the returning disks.
+
+**Cost:** after a recovery from one disk, a drain completes only with the next commit or the job's end, and until then a server that was
+drained and stopped earlier shows as `lost`. Protocol: an added field in `JobStatus`.

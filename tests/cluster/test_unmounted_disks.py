@@ -105,6 +105,17 @@ class TracedJob:
                                for index in indexes), "new checkpoints")
         self.cluster.wait_for_status(lambda status: status["under_replicated_shard_count"] == 0)
 
+    def drain_server(self, index):
+        """Returns whether the server may be removed. Its replicas have moved in either case."""
+        result = self.cluster.run_command("drain-server", f"server-{index}", check=False)
+        assert result.returncode == 0 or "until the job commits" in result.stderr, result.stderr
+        assert self.get_server_status(index)["replica_count"] == 0
+        return result.returncode == 0
+
+    def get_server_status(self, index):
+        return next(server for server in self.cluster.wait_for_status()["servers"]
+                    if server["name"] == f"server-{index}")
+
     def finish(self):
         (self._directory / "worker-0").write_text(f"{FULL_SPEED}\n")
         self.start_servers()
@@ -323,7 +334,7 @@ def test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log(jo
     job.add_servers((3, 4))
     wait_until(lambda: job.list_checkpoints(3) and job.list_checkpoints(4), "moved replicas")
     for index in range(3):
-        job.cluster.run_command("drain-server", f"server-{index}")
+        job.drain_server(index)
     job.restart_servers_and_sync((3, 4))
     assert stored_replicas <= list_stored_replicas()
     assert wal_paths and all(path.exists() for path in wal_paths)
@@ -333,9 +344,21 @@ def test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log(jo
                and not list_stored_replicas(), "their removal")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/withdrawal-undoes-drains.md")
-def test_servers_that_were_drained_in_a_withdrawn_branch_may_stay_stopped(job):
+def test_drain_in_a_provisional_branch_completes_with_the_first_commit(job):
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)
+    job.group.kill(2)
+    job.restart_without_disks()
+    job.restart_servers_and_sync((0, 1, 2))
+    assert not job.drain_server(0)
+    assert job.get_server_status(0)["state"] == "draining"
+    job.start_worker()
+    job.cluster.wait_for_status(lambda status: status["worker_count"] == 1)
+    assert job.drain_server(0)
+    assert job.get_server_status(0)["state"] == "drained"
+
+
+def test_job_continues_when_disks_return_after_drains(job, tmp_path):
     job.kill_clients_and_servers()
     job.group.write_keys(2)
     job.group.kill(2)
@@ -346,14 +369,17 @@ def test_servers_that_were_drained_in_a_withdrawn_branch_may_stay_stopped(job):
     job.start_servers((1, 2))
     job.add_servers((3, 4))
     wait_until(lambda: job.list_checkpoints(3) and job.list_checkpoints(4), "moved replicas")
+    required_indexes = [0]
     for index in (1, 2):
-        job.cluster.run_command("drain-server", f"server-{index}")
+        if not job.drain_server(index):
+            required_indexes.append(index)
         job.cluster.servers[index].kill()
     job.restart_with_disks(0, 1)
     for index in (3, 4):
         job.cluster.servers[index].kill()
     job.start_servers((3, 4))
-    job.start_servers((0,))
+    shutil.rmtree(tmp_path / "server-0")  # The synced branch stays, and lacks its registration.
+    job.start_servers(required_indexes)
     acknowledged_count = len(job.list_acknowledged_attempts())
     job.start_worker()
     wait_until(lambda: len(job.list_acknowledged_attempts()) > acknowledged_count + 12,
@@ -383,7 +409,6 @@ def test_returning_disk_of_an_earlier_release_is_compared(job, tmp_path):
     job.finish_and_check()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the withdrawal undoes the drains")
 def test_job_needs_no_server_that_a_provisional_branch_has_drained(job, tmp_path):
     job.kill_clients_and_servers()
     job.restart_servers_and_sync((0, 1, 2))

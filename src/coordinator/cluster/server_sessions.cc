@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/job/job_phase.h"
+#include "coordinator/job/job_status.h"
 #include "coordinator/job/job_validation.h"
 #include "protocol/messaging.h"
 #include "protocol/shard_map.h"
@@ -181,7 +182,7 @@ void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
   for (pb::ServerStatus& server : servers) {
     server.clear_replica_count();
     server.clear_synced_replica_count();
-    server.set_state(server.state() == "live" ? "lost" : "drained");
+    server.set_state(server.state() == "live" ? "lost" : get_drained_state(status));
   }
   for (const auto& [connection, session] : sessions_) {
     const auto listed = std::ranges::find(servers, session.hello.name(), &pb::ServerStatus::name);
@@ -189,7 +190,7 @@ void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
     server.set_name(session.hello.name());
     server.set_address(session.hello.address());
     server.set_machine(session.hello.machine());
-    server.set_state(session.hello.is_draining() ? "drained" : "live");
+    server.set_state(session.hello.is_draining() ? get_drained_state(status) : "live");
   }
 }
 
