@@ -295,8 +295,6 @@ def test_later_checkpoints_contradict_a_branch_that_lacks_their_server(job, tmp_
     job.finish_and_check()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="each resume repeats the log conflict of the exited server")
 def test_job_resumes_without_an_exited_server_that_has_no_replica(job):
     job.kill_clients_and_servers()
     job.restart_servers_and_sync((0, 1, 2))
@@ -310,7 +308,11 @@ def test_job_resumes_without_an_exited_server_that_has_no_replica(job):
     job.restart_servers_and_sync((0, 1, 2))
     job.start_servers((3,))
     job.cluster.servers[3].wait_for_exit()
-    job.cluster.wait_for_status(lambda status: status["phase"] == "paused")
+    job.cluster.wait_for_status(lambda status: status["phase"] == "paused"
+                                and status["under_replicated_shard_count"] == 0)
+    submitter = job.start_submitter()  # Server 3 may as well have later commits.
+    assert submitter.wait_for_exit() == PAUSED_STATUS
+    assert "resuming discards their later commits" in submitter.read_log()
     acknowledged_count = len(job.list_acknowledged_attempts())
     submitter = job.start_submitter()
     job.start_worker()

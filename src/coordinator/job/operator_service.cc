@@ -114,8 +114,18 @@ Status OperatorService::resume_job(const pb::ControlRequest& request) {
   log_.append(std::move(record));
   // A server that has paused the job and exited, as after a rollback, cannot repeat its report.
   for (const pb::ServerStatus& server : status.servers()) {
-    if (!pause_reason.empty() && server.state() == "lost" && server.last_error() == pause_reason) {
+    if (pause_reason.empty() || server.state() != "lost" || server.last_error() != pause_reason)
+      continue;
+    if (!has_shard_map(log_.get_durable_state()) || status.under_replicated_shard_count() > 0) {
       log_.pause_job(pause_reason);
+    } else {
+      // Its files may have later commits. The next resume, with this other reason, is the
+      // operator's consent to their loss.
+      log_.pause_job(fmt::format(
+          "the files of server {} do not match the log, but the job can continue without that "
+          "server. If coordinators run without their disks, start them with those first: resuming "
+          "discards their later commits",
+          server.name()));
     }
   }
   if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
