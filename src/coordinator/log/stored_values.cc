@@ -158,10 +158,13 @@ Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
   for (const etcd::KeyValue& batch : find_batches(keys, entries, base.log_index() + 1)) {
     RETURN_IF_ERROR(state.apply_batch(batch.value).status());
   }
+  uint64_t unit_count = state.get_committed_unit_count();
+  for (uint32_t partition = 0; partition < state.get_spec().load_unit_count(); ++partition) {
+    if (state.is_committed({.clock = protocol::kLoadClock, .partition = partition})) ++unit_count;
+  }
   pb::WorkSummary work;
-  work.set_work_hash(
-      base::hash_bytes(fmt::format("{} {} {}", state.get_spec().job_id(),
-                                   state.get_committed_unit_count(), has_unfinished_job(state))));
+  work.set_work_hash(base::hash_bytes(
+      fmt::format("{} {} {}", state.get_spec().job_id(), unit_count, has_unfinished_job(state))));
   work.set_log_index(state.get_log_index());
   work.set_log_hash(state.get_log_hash());
   work.set_is_upgraded(state.get_term().cluster_id() != 0);
