@@ -34,6 +34,8 @@ constexpr base::Duration kHungMemberTimeout = 2 * rpc::kReassignmentDeadline;
 constexpr int kMaxFailedReadCount = 10;
 // etcd's errors if the cluster's version was raised before, or during, a member's start.
 constexpr std::array kVersionErrors = {"incompatible with current running cluster", "downgrade"};
+// etcd's error if a joining member reaches no peer, as when name lookups are slow or fail.
+constexpr std::string_view kUnreachablePeersError = "cannot fetch cluster info from peer urls";
 
 bool has_peer_url(const etcd_pb::Member& member, const std::string& url) {
   return std::ranges::count(member.peer_urls(), url) > 0;
@@ -46,6 +48,7 @@ uint64_t generate_nonce() {
 
 // Only local faults count as failures to start; a peer's fault can last for any time.
 bool is_local_fault(const Status& status) {
+  if (status.message().find(kUnreachablePeersError) != std::string::npos) return false;
   return status.code() == ErrorCode::kAborted || status.code() == ErrorCode::kIoError ||
          status.code() == ErrorCode::kDataLoss;
 }

@@ -1,7 +1,7 @@
 // A library for LD_PRELOAD that resolves the name "ADDRESS.test" to the IP address ADDRESS, without
 // a query. While $DNS_FAULT_DIRECTORY has a file of that name, the lookup blocks. In programs
 // other than etcd, it takes $DNS_DELAY_MS, and $DNS_FIRST_ADDRESS precedes ADDRESS.
-// In etcd, it takes $DNS_ETCD_DELAY_MS.
+// In etcd, it takes $DNS_ETCD_DELAY_MS, and fails while that directory has the file "etcd-failure".
 // Connections to $REDIRECTED_ADDRESS, an IPv4 HOST:PORT, go to PORT + 100.
 
 #include <arpa/inet.h>
@@ -27,9 +27,10 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
     return resolve(name, service, hints, results);
   constexpr useconds_t kPollIntervalMicroseconds = 10'000;
   while (exists(directory / host)) usleep(kPollIntervalMicroseconds);
+  const bool is_etcd = std::string_view(program_invocation_short_name) == "etcd";
+  if (is_etcd && exists(std::filesystem::path(directory) / "etcd-failure")) return EAI_AGAIN;
   const int error = resolve(host.stem().c_str(), service, hints, results);
   if (error != 0) return error;
-  const bool is_etcd = std::string_view(program_invocation_short_name) == "etcd";
   if (const char* delay_ms = std::getenv(is_etcd ? "DNS_ETCD_DELAY_MS" : "DNS_DELAY_MS")) {
     std::this_thread::sleep_for(std::chrono::milliseconds(std::stoi(delay_ms)));
   }

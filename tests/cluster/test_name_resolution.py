@@ -5,6 +5,8 @@ import pytest
 from harness import SPOTPS_BINARY, allocate_loopback_host, get_status, run_spotps, wait_until
 from integer_job import make_integer_arguments
 
+MAX_START_FAILURE_COUNT = 8
+
 
 def test_failover_while_the_dead_coordinators_name_gets_no_answer(start_process, start_spotps,
                                                                   tmp_path, monkeypatch):
@@ -48,8 +50,9 @@ def test_failover_while_the_dead_coordinators_name_gets_no_answer(start_process,
     assert [server["state"] for server in status["servers"]] == ["live", "live"]
 
 
-@pytest.mark.xfail(strict=False, reason="etcd's timeout for a peer includes the lookup")
-def test_coordinator_rejoins_although_every_lookup_is_slow(start_spotps, tmp_path, monkeypatch):
+@pytest.fixture
+def stopped_coordinator(start_spotps, tmp_path, monkeypatch):
+    """Returns functions that start the third of three named coordinators, and check its member."""
     monkeypatch.setenv("LD_PRELOAD", str(SPOTPS_BINARY.parent / "libdns_faults.so"))
     monkeypatch.setenv("DNS_FAULT_DIRECTORY", str(tmp_path))
     credentials = tmp_path / "credentials"
@@ -68,6 +71,24 @@ def test_coordinator_rejoins_although_every_lookup_is_slow(start_spotps, tmp_pat
     coordinators = list(map(start_coordinator, addresses))
     wait_until(lambda: all(map(is_member_ready, addresses)), "three voters")
     coordinators[2].kill()
+    return lambda: start_coordinator(addresses[2]), lambda: is_member_ready(addresses[2])
+
+
+@pytest.mark.xfail(strict=False, reason="etcd's timeout for a peer includes the lookup")
+def test_coordinator_rejoins_although_every_lookup_is_slow(stopped_coordinator, monkeypatch):
+    start_coordinator, is_member_ready = stopped_coordinator
     monkeypatch.setenv("DNS_ETCD_DELAY_MS", "2500")
-    start_coordinator(addresses[2])
-    wait_until(lambda: is_member_ready(addresses[2]), "the member rejoins", timeout_seconds=25)
+    start_coordinator()
+    wait_until(is_member_ready, "the member rejoins", timeout_seconds=25)
+
+
+def test_coordinator_rejoins_once_lookups_succeed_again(stopped_coordinator, tmp_path):
+    start_coordinator, is_member_ready = stopped_coordinator
+    (tmp_path / "etcd-failure").touch()
+    coordinator = start_coordinator()
+    wait_until(lambda: not coordinator.is_running()
+               or coordinator.read_log().count("cannot start the etcd member")
+               >= MAX_START_FAILURE_COUNT, "an exit or repeated failures")
+    assert coordinator.is_running(), coordinator.read_log()
+    (tmp_path / "etcd-failure").unlink()
+    wait_until(is_member_ready, "the member rejoins")
