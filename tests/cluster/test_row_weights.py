@@ -205,3 +205,12 @@ def test_heavy_tailed_weights_do_not_degrade_the_initial_model(tmp_path):
     rows = draw_rows(32, 0.001, 30_000)
     loss = compute_held_out_loss(tmp_path, "second", rows, "--init-model", tmp_path / "first/model")
     assert loss < 1.01 * first_loss
+
+
+def test_a_rate_of_sgd_holds_for_uneven_weights(tmp_path):
+    rows = draw_rows(12, 0.05, 30_000)
+    rows["w"] = np.minimum(rows["w"], 20)
+    arguments = ["--optimizer", "sgd", "--learning-rate", 0.1]
+    assert compute_held_out_loss(tmp_path, "first", rows, *arguments) < 0.40
+    assert compute_held_out_loss(tmp_path, "second", draw_rows(13, 0, 30_000) | {"w": rows["w"]},
+                                 "--init-model", tmp_path / "first/model") < 0.40

@@ -104,9 +104,28 @@ std::vector<float> cap_weights(std::span<const float> labels, std::span<const fl
   return capped_weights;
 }
 
-// Sets weight_scale to the divisor with which squared gradients add up to the curvature, as they do
-// without weights. A few rows must not set it, so it is that of the capped weights. Also sets
-// uncapped_scale_ratio.
+double compute_mean_label(std::span<const float> labels, std::span<const float> weights) {
+  return std::inner_product(weights.begin(), weights.end(), labels.begin(), 0.0, std::plus(),
+                            std::multiplies<double>()) /
+         std::accumulate(weights.begin(), weights.end(), 0.0);
+}
+
+// Returns the divisor of weights with which squared gradients add up to the curvature, as they do
+// without weights.
+double compute_weight_scale(std::span<const float> labels, std::span<const float> weights,
+                            double mean_label, size_t first_row = 0, size_t stride = 1) {
+  double squared_gradient_sum = 0;
+  double curvature = 0;
+  for (size_t row = first_row; row < weights.size(); row += stride) {
+    const double term = weights[row] * std::pow(labels[row] - mean_label, 2);
+    squared_gradient_sum += weights[row] * term;
+    curvature += term;
+  }
+  return squared_gradient_sum / curvature;
+}
+
+// Sets weight_scale and uncapped_scale_ratio. A few rows must not set the scale, so it is that of
+// the capped weights.
 void measure_weight_scale(const SampledRows& sample, pb::TrainingSettings& training) {
   // The updates of a row with a higher scaled weight can overflow.
   constexpr double kMaxScaledWeight = 1e9;
@@ -118,19 +137,9 @@ void measure_weight_scale(const SampledRows& sample, pb::TrainingSettings& train
   const auto uncapped_weights = std::span(examples.weights).first(sample.input_row_count);
   const std::vector<float> capped_weights =
       cap_weights(std::span(examples.labels).first(sample.input_row_count), uncapped_weights);
-  const double mean =
-      std::inner_product(capped_weights.begin(), capped_weights.end(), examples.labels.begin(), 0.0,
-                         std::plus(), std::multiplies<double>()) /
-      std::accumulate(capped_weights.begin(), capped_weights.end(), 0.0);
+  const double mean = compute_mean_label(examples.labels, capped_weights);
   const auto compute_scale = [&](std::span<const float> weights, size_t first_row, size_t stride) {
-    double squared_gradient_sum = 0;
-    double curvature = 0;
-    for (size_t row = first_row; row < weights.size(); row += stride) {
-      const double term = weights[row] * std::pow(examples.labels[row] - mean, 2);
-      squared_gradient_sum += weights[row] * term;
-      curvature += term;
-    }
-    return squared_gradient_sum / curvature;
+    return compute_weight_scale(examples.labels, weights, mean, first_row, stride);
   };
   // It only divides the weights, so it may be subnormal like them.
   const auto scale = static_cast<float>(std::max(
@@ -236,6 +245,15 @@ std::vector<float> limit_weight_shares(const SampledRows& sample) {
   limit_rows(0, sample.input_row_count);
   limit_rows(sample.input_row_count, weights.size());
   return weights;
+}
+
+float measure_uncapped_weight_scale(const SampledRows& sample) {
+  const models::UnitExamples& examples = sample.examples;
+  if (examples.weights.empty()) return 1;
+  const auto weights = std::span(examples.weights).first(sample.input_row_count);
+  const auto scale = static_cast<float>(
+      compute_weight_scale(examples.labels, weights, compute_mean_label(examples.labels, weights)));
+  return scale > 0 && std::isfinite(scale) ? scale : 1;
 }
 
 pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type) {

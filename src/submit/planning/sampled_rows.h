@@ -46,6 +46,9 @@ void merge_singleton_keys(SampledRows& sample);
 // search.
 std::vector<float> limit_weight_shares(const SampledRows& sample);
 
+// Returns the weight_scale that the sample's row weights have without a cap.
+float measure_uncapped_weight_scale(const SampledRows& sample);
+
 // Returns the fields that describe the input: the mean label and the scales.
 pb::TrainingSettings measure_scales(const SampledRows& sample, pb::LabelType label_type);
 
