@@ -214,3 +214,18 @@ def test_a_rate_of_sgd_holds_for_uneven_weights(tmp_path):
     assert compute_held_out_loss(tmp_path, "first", rows, *arguments) < 0.40
     assert compute_held_out_loss(tmp_path, "second", draw_rows(13, 0, 30_000) | {"w": rows["w"]},
                                  "--init-model", tmp_path / "first/model") < 0.40
+
+
+def test_negligible_rows_do_not_change_the_loss(tmp_path):
+    cardinalities = (20, 50, 300, 3000, 30_000)
+    rows = draw_clicks(60_000, 2, cardinalities, bias=-4)
+    is_heavy = np.random.default_rng(52).random(60_000) < 0.05
+    held_out = draw_clicks(30_000, 99, cardinalities, bias=-4)
+
+    def compute_loss(weight):
+        path = write_csv(tmp_path / f"{weight}.csv", rows | {"w": np.where(is_heavy, 2000, weight)})
+        job = FinishedJob(tmp_path / f"out-{weight}", "--data", path, "--weight-column", "w")
+        predictions = job.predict_rows(write_csv(tmp_path / "held-out.csv", held_out))
+        return compute_log_loss(predictions, held_out["label"])
+
+    assert compute_loss(2) < 1.005 * compute_loss(0)

@@ -84,6 +84,24 @@ void add_initial_rows(const InitialModel& model, const pb::Workload& workload,
   }
 }
 
+// The cap keeps heavy rows from slowing the others, but lengthens their own steps, which costs more
+// if the others hold little signal. So a trial of each scale decides.
+void choose_weight_scale(const JobOptions& options, SampledRows& sample, pb::Workload& workload) {
+  constexpr float kMinRatio = 2;  // One step of the search covers a lower one.
+  pb::TrainingSettings& training = *workload.mutable_training();
+  const float ratio = training.uncapped_scale_ratio();
+  if (ratio < kMinRatio) return;
+  const double capped_loss = measure_default_loss(options, workload, sample);
+  std::vector<float> former_weights = sample.examples.weights;
+  for (float& weight : sample.examples.weights) weight /= ratio;
+  if (ratio * measure_default_loss(options, workload, sample) < capped_loss) {
+    training.set_weight_scale(training.weight_scale() * ratio);
+    training.clear_uncapped_scale_ratio();
+  } else {
+    sample.examples.weights = std::move(former_weights);
+  }
+}
+
 // The cap on the row weights changes the scale of all gradients, which the inherited accumulators
 // must follow.
 void plan_accumulator_scale(const InitialModel& model, const pb::Workload& workload,
@@ -127,6 +145,7 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   plan_small_values(options, sample, workload);
   std::vector<float> key_scales;
   models::normalize_examples(workload.training(), sample.examples, key_scales);
+  choose_weight_scale(options, sample, workload);
   const bool has_one_epoch = options.epoch_count
                                  ? options.epoch_count == 1
                                  : workload.manifest().label_type() != pb::LABEL_REAL;

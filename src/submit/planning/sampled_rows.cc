@@ -104,6 +104,20 @@ std::vector<float> cap_weights(std::span<const float> labels, std::span<const fl
   return capped_weights;
 }
 
+// Returns the highest limit that leaves no row over 1/256 of the sum of the limited weights.
+double find_weight_limit(std::vector<float> weights) {
+  constexpr size_t kShareDivisor = 256;
+  if (weights.size() < kShareDivisor) return 0;
+  std::ranges::partial_sort(weights, weights.begin() + kShareDivisor, std::greater());
+  double unlimited_sum = std::accumulate(weights.begin() + kShareDivisor, weights.end(), 0.0);
+  double limit = HUGE_VAL;
+  for (size_t count = 1; count <= kShareDivisor; ++count) {
+    unlimited_sum += weights[kShareDivisor - count];
+    limit = std::min(limit, unlimited_sum / static_cast<double>(count));
+  }
+  return limit;
+}
+
 double compute_mean_label(std::span<const float> labels, std::span<const float> weights) {
   return std::inner_product(weights.begin(), weights.end(), labels.begin(), 0.0, std::plus(),
                             std::multiplies<double>()) /
@@ -229,15 +243,13 @@ void merge_singleton_keys(SampledRows& sample) {
 }
 
 std::vector<float> limit_weight_shares(const SampledRows& sample) {
-  constexpr double kMaxShare = 1.0 / 256;
   std::vector<float> weights = sample.examples.weights;
   if (weights.empty()) return weights;
   const auto limit_rows = [&](size_t begin, size_t end) {
     const auto labels = std::span(sample.examples.labels).subspan(begin, end - begin);
     const auto row_weights = std::span(weights).subspan(begin, end - begin);
     const std::vector<float> capped_weights = cap_weights(labels, row_weights);
-    const double max_weight =
-        kMaxShare * std::accumulate(capped_weights.begin(), capped_weights.end(), 0.0);
+    const double max_weight = find_weight_limit({row_weights.begin(), row_weights.end()});
     for (size_t row = 0; row < labels.size(); ++row) {
       row_weights[row] = std::clamp<double>(max_weight, capped_weights[row], row_weights[row]);
     }
