@@ -14,7 +14,7 @@ reassignments in 100 s. A limit of 1.5 times the worker's recent gaps left 35 s,
 the input that it has read. A gap counts as a fault, and as a reassignment, only if the backup starts first. In the tester's script the longest wait is
 6 s, with no reassignment; before the regression it was 7 s.
 
-`FirstGapBetweenUnitsIsNoStall` counted from 1 s on, and so included three reads that move at 3.5 s, long before any gap. It now
-counts from 7 s on, and still fails without the fix.
+`FirstGapBetweenUnitsIsNoStall` also counted three reads that move at 3.5 s, long before any gap, because a computation has their worker's only core.
+Such a read is slow and not stalled, so it still moves, but no longer counts as a reassignment. The test allows none from the job's start on.
 
 **Cost:** in a loop with gaps of over 5 s, input is read by several workers.

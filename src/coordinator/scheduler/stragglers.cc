@@ -350,7 +350,13 @@ void Scheduler::check_assigned_units(WorkerState& worker, UnitRange units) {
   if (is_read_slow && !allows_repeated_read(worker, units, prediction)) return;
   if (is_read_slow && read->is_fetched) timing_.record_moved_read(worker, *read, now_);
   unassign_units(worker, units, cause);
-  if (prediction.misses_deadline) count_reassignment(worker);
+  // A decoder that shares every core with a computation is slow, but has not stalled.
+  const bool waits_for_core = prediction.remaining_time != Prediction::kInfinite &&
+                              read != nullptr &&
+                              (read->is_fetched || !find_split_end(units.begin)) &&
+                              std::ranges::count(worker.attempts, pb::ATTEMPT_COMPUTING,
+                                                 &AttemptState::phase) >= worker.core_count;
+  if (prediction.misses_deadline && !waits_for_core) count_reassignment(worker);
 }
 
 // Returns the time for which the fleet has other work while the unit is uncommitted.

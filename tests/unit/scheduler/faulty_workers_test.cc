@@ -228,10 +228,9 @@ TEST(FaultyWorkersTest, ServerOutagePausesNoJobWhoseHungUnitHasAHealthyBackup) {
   EXPECT_EQ(fleet.get_failure_reason().value_or(""), "");
 }
 
-// Three workers compute units of 8 s, and spend gap between them.
+// Three workers compute units of 8 s, and spend 6 s between them.
 FleetSimulation::Measurements measure_fleet_with_gaps(bool prepares_runs,
                                                       base::Duration warmup_time,
-                                                      base::Duration gap = 6s,
                                                       base::Duration measured_time = 300s) {
   FleetOptions options{.worker_count = 3,
                        .partition_count = 8,
@@ -239,9 +238,8 @@ FleetSimulation::Measurements measure_fleet_with_gaps(bool prepares_runs,
   options.scheduling.set_prepares_runs(prepares_runs);
   FleetSimulation fleet(options);
   fleet.on_computation = [&](Worker& worker, protocol::UnitId) {
-    if (gap == 0s) return;
     worker.starts_attempts = false;
-    fleet.schedule(8s + gap, [&] {
+    fleet.schedule(14s, [&] {
       worker.starts_attempts = true;
       fleet.start_next_attempt(worker);
     });
@@ -261,17 +259,10 @@ TEST(FaultyWorkersTest, UsualGapBetweenUnitsIsNoStall) {
   }
 }
 
-// The first gap starts after 8 s. Before that, reads move because a computation has their core.
 TEST(FaultyWorkersTest, FirstGapBetweenUnitsIsNoStall) {
-  const auto measurements = measure_fleet_with_gaps(/*prepares_runs=*/true, /*warmup_time=*/7s);
+  const auto measurements = measure_fleet_with_gaps(/*prepares_runs=*/true, /*warmup_time=*/0s,
+                                                    /*measured_time=*/307s);
   EXPECT_EQ(measurements.counters.reassignment_count(), 0);
-  const auto count_reassignments = [](base::Duration gap, base::Duration measured_time) {
-    return measure_fleet_with_gaps(/*prepares_runs=*/true, /*warmup_time=*/0s, gap, measured_time)
-        .counters.reassignment_count();
-  };
-  const auto total_count = count_reassignments(/*gap=*/6s, /*measured_time=*/307s);
-  EXPECT_EQ(total_count, count_reassignments(/*gap=*/0s, /*measured_time=*/7s));
-  EXPECT_LE(total_count, 3);  // One read for each worker.
 }
 
 // An expected failure: journal/bugs/backup-queued-behind-gaps.md.
