@@ -1,14 +1,35 @@
 # With several compressed files on a slow shared link, commits stop for over 10 s
 
-- **Status:** open
+- **Status:** partly fixed
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the last fixes
-- **Test:** `tests/cluster/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time`
-- **Known issue:** If the workers share a link of about 6 MB/s and read several large gzip files in time order, commits can stop for 30 s, with or without a fault.
+- **Test:** `tests/cluster/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail for small files); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
+- **Known issue:** If the workers share a link of about 6 MB/s and read several compressed files in time order, commits can stop for about 20 s with files below 32 MiB, and files that are each one long zstd frame can take four times as long as in 0.3.0.
 
-Three workers read eight files of 41 MB. Commits stopped for 15 and 26 s after a kill, and for 26 and 30 s without one, as in 0.3.0. With one file they stop for 2 s.
+Three workers read eight gzip files of 41 MB. Commits stopped for 15 and 26 s after a kill, and for 26 and 30 s without one, as in 0.3.0. With one file they stop for 2 s.
 
-The probable cause is that each file's read is paced alone, so later files take most of the link. No fix was tried.
+**Cause:** a run covered up to a whole file, and eight files shared the link, so one run took up to a minute. Every read was therefore late and got
+further readers. None of those ever stopped, and one that lagged started again whenever the other's run committed.
 
-**Cost:** none.
+**Fix:** once a run has waited 6 s for the store, its worker's runs of compressed text cover 2 MiB, until the store has been fast for 10 s. Such runs do not renew
+the read's deadline, so a worker whose own link is slow is still replaced. A late fetch whose first units another reader has committed ends, and that reader gets the rest.
+
+Each figure is one run, without a fault and with a kill. Runs were stopped after 110 s; the link needs 55 s.
+
+| Variant | Longest time between commits | Job |
+|---|---|---|
+| Before (without a fault only) | 13.3 s | 110 s |
+| Runs of 2 MiB on any link | 11.4 and 5.0 s | 50% and 95% in 110 s |
+| Runs of 2 MiB after a wait of 6 s, and a prefetch that at most doubles | 6.2 and 7.3 s | 76% and 85% in 110 s |
+| The fix | 3.3 and 3.7 s | 87 and 106 s |
+
+A single file's reader with 2 MB/s is replaced within about 2 s of the arrival of faster workers, before and after the fix.
+
+**Still open,** as measured without the rule for overtaken fetches:
+
+- A file below 32 MiB is not paced, so all requests end late and together, and shorter runs cannot help. With twelve files of 24 MB, the first commit took 38 s, and commits later stopped for 18 s.
+- Eight zstd frames of 42 MB reached 31% and 35% in 110 s, with at most 8 s between commits. 0.3.0 took 84 s, of which 52 s had no commit.
+  An earlier form of that rule reached 50%, with 18 s between commits. The probable cause is that standbys and further readers each download a frame from its start.
+
+**Cost:** more commits on a slow link, and for about 10 s after an outage of the store. Moves on a slow shared link still count as reassignments.

@@ -76,7 +76,7 @@ void HeldInput::add_ready_run(protocol::UnitRange units, PreparedRun prepared) {
   if (unprepared_units_.covers(units)) runs_.insert(units, {std::move(prepared)});
   if (const auto* entry = unprepared_units_.find(units.begin)) {
     for (const protocol::UnitRange rest : list_unprepared_ranges(entry->value.assignment_id)) {
-      unprepared_units_.at(rest.begin).waiting_since.reset();
+      unprepared_units_.at(rest.begin).has_new_run = true;
     }
   }
   unprepared_units_.erase(units);
@@ -186,11 +186,12 @@ void HeldInput::add_reads(pb::HeldUnits& input, base::TimePoint now) {
       callbacks_.get_progress ? callbacks_.get_progress() : InputProgress{progress_counter_ + 1};
   for (const auto& [end, entry] : unprepared_units_) {
     HeldRead& read = unprepared_units_.at(entry.units.begin);
-    if (!read.waiting_since || progress.is_waiting_for_memory) read.waiting_since = now;
+    const bool has_advanced = std::exchange(read.has_new_run, false) && !progress.is_store_slow;
+    if (has_advanced || progress.is_waiting_for_memory) read.waiting_since = now;
     pb::HeldUnits::UnpreparedRange& range = *input.add_unprepared_ranges();
     range.set_begin(entry.units.begin);
     range.set_end(end);
-    range.set_waiting_ms((now - *read.waiting_since) / std::chrono::milliseconds(1));
+    range.set_waiting_ms((now - read.waiting_since) / std::chrono::milliseconds(1));
     range.set_is_fetched(std::ranges::any_of(
         progress.fetched_ranges, std::bind_front(&protocol::UnitRange::overlaps, entry.units)));
   }

@@ -27,6 +27,8 @@ struct InputProgress {
   uint64_t counter = 0;  // Changes while reading advances.
   bool is_waiting_for_memory = false;
   std::vector<protocol::UnitRange> fetched_ranges;  // Their remote bytes have arrived.
+  // Runs are shortened because the store is slow, so they do not show that a read is on time.
+  bool is_store_slow = false;
 };
 
 // A worker's reader. The callbacks run on the session's executor, and must neither block nor call
@@ -50,8 +52,8 @@ struct InputCallbacks {
 
 struct HeldRead {
   uint64_t assignment_id = 0;
-  // Unset from a ready run until the next report.
-  std::optional<base::TimePoint> waiting_since;
+  base::TimePoint waiting_since;
+  bool has_new_run = false;  // Since the last report.
 };
 
 struct HeldRun {

@@ -35,11 +35,11 @@ void PacedSource::prefetch_from(uint64_t offset) {
 
 Status PacedSource::read_at(uint64_t offset, std::span<char> bytes) {
   prefetch_from(offset);
+  const Clock::time_point call_time = Clock::now();
   if (read_byte_count_ == 0 && !bytes.empty()) {
-    const Clock::time_point probe_time = Clock::now();
     RETURN_IF_ERROR(source_.read_at(offset++, bytes.first(1)));
     bytes = bytes.subspan(++read_byte_count_);
-    latency_ = Clock::now() - probe_time;
+    latency_ = Clock::now() - call_time;
   }
   Clock::time_point start_time = Clock::now();
   if (const auto request = request_times_.lower_bound(offset + bytes.size());
@@ -47,6 +47,7 @@ Status PacedSource::read_at(uint64_t offset, std::span<char> bytes) {
     start_time = std::max(start_time, request->second + latency_);
   RETURN_IF_ERROR(source_.read_at(offset, bytes));
   transfer_time_ += std::max(Clock::now(), start_time) - start_time;
+  wait_time_ += Clock::now() - call_time;
   read_byte_count_ += bytes.size();
   return {};
 }

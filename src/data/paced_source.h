@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <map>
+#include <utility>
 
 #include "object_store/byte_source.h"
 
@@ -20,6 +21,9 @@ class PacedSource final : public object_store::ByteSource {
 
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
 
+  // Returns the time spent in read_at since the previous call.
+  std::chrono::nanoseconds take_wait_time() { return std::exchange(wait_time_, {}); }
+
   // Requests the bytes that follow offset. Does not block.
   void prefetch_from(uint64_t offset);
 
@@ -35,6 +39,7 @@ class PacedSource final : public object_store::ByteSource {
   uint64_t read_byte_count_ = 0;
   std::map<uint64_t, Clock::time_point> request_times_;  // By the request's end offset.
   Clock::duration latency_{0};
+  Clock::duration wait_time_{0};
   std::chrono::duration<double> transfer_time_{0};  // The waits of read_at, without latency_.
 };
 

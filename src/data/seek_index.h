@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -32,6 +33,13 @@ class SeekIndex {
   // Returns whether a reader has decoded part of a file that may need such a worker.
   bool has_large_zstd_file() const { return has_large_zstd_file_; }
 
+  // The time for which paced passes have waited for the store, since the last reset.
+  void add_wait_time(std::chrono::nanoseconds time) { wait_nanoseconds_ += time.count(); }
+  std::chrono::nanoseconds get_wait_time() const {
+    return std::chrono::nanoseconds(wait_nanoseconds_.load());
+  }
+  void reset_wait_time() { wait_nanoseconds_ = 0; }
+
   // Returns the file's last point at or before row_index, or null.
   Point find_point(uint64_t file_hash, uint64_t row_index) const;
 
@@ -47,6 +55,7 @@ class SeekIndex {
 
   const bool allows_standby_decoder_;
   std::atomic<bool> has_large_zstd_file_ = false;
+  std::atomic<int64_t> wait_nanoseconds_ = 0;
   mutable std::mutex mutex_;
   Points points_;
   Points used_points_;

@@ -41,7 +41,13 @@ constexpr size_t kMaxRetainedBufferCount = 2;
 // Only a ready run shows the coordinator that a read advances, and gives a standby its seek point.
 // So a run of a large remote zstd file has at most this many stored bytes. A limit on its time
 // would differ between workers, whose runs would then invalidate each other.
-constexpr double kMaxZstdRunSize = 2 << 20;
+constexpr double kShortRunSize = 2 << 20;
+// The same size applies to all remote compressed text once one run has waited this long for the
+// store. By then the coordinator has tried another reader, in case only this one's link is slow.
+constexpr std::chrono::milliseconds kMaxRunWaitTime(6000);
+// It applies until no run has waited for kMaxShortRunWaitTime within kSlowStoreTimeout.
+constexpr std::chrono::milliseconds kMaxShortRunWaitTime(500);
+constexpr std::chrono::seconds kSlowStoreTimeout(10);
 
 // The coordinator retries a split, and needs the error within seconds to name the cause.
 constexpr std::chrono::seconds kRetryTimeout(3);
@@ -86,6 +92,11 @@ struct InputTraits {
 
   uint64_t estimate_entry_count(UnitRange units) const {
     return input.get_mean_entry_count() * units.get_length();
+  }
+
+  uint64_t get_short_run_length() const {
+    return static_cast<uint64_t>(std::clamp<double>(
+        kShortRunSize / stored_entry_size / input.get_mean_entry_count(), 1, UINT32_MAX));
   }
 
   bool has_parallel_scans() const { return input.is_shuffled() && !has_free_seeks; }
@@ -251,6 +262,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     return progress_count_ + object_store::get_transfer_event_count();
   }
 
+  bool is_store_slow() const { return std::chrono::steady_clock::now() < store_slow_until_.load(); }
+
   bool is_waiting_for_memory() {
     const std::lock_guard lock(mutex_);
     return tasks_.empty() && !streams_.empty();
@@ -273,6 +286,17 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       return ranges_overlap(candidate.get_units(), {unit, unit + 1});
     });
     return input == options_.inputs.end() ? nullptr : &*input;
+  }
+
+  void check_store_wait(const UnitSource& source) {
+    if (source.has_large_zstd_file()) return;  // Its runs are always short.
+    if (source.get_wait_time() > (is_store_slow() ? kMaxShortRunWaitTime : kMaxRunWaitTime))
+      store_slow_until_ = std::chrono::steady_clock::now() + kSlowStoreTimeout;
+  }
+
+  bool has_short_runs(const Stream& stream) const {
+    return stream.traits.is_remote && stream.traits.is_sequential && stream.source &&
+           (stream.source->has_large_zstd_file() || is_store_slow());
   }
 
   // The functions up to open_source require mutex_.
@@ -467,13 +491,10 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   UnitRange get_next_run(const Stream& stream) const {
     const uint64_t begin = stream.units.begin;
-    double entry_limit = entry_limit_;
-    if (stream.traits.is_remote && stream.traits.is_sequential && stream.source &&
-        stream.source->has_large_zstd_file()) {
-      entry_limit = std::min(entry_limit, kMaxZstdRunSize / stream.traits.stored_entry_size);
-    }
-    const auto max_length =
-        static_cast<uint64_t>(entry_limit / stream.traits.input.get_mean_entry_count());
+    auto max_length =
+        static_cast<uint64_t>(entry_limit_ / stream.traits.input.get_mean_entry_count());
+    if (has_short_runs(stream))
+      max_length = std::min(max_length, stream.traits.get_short_run_length());
     return {begin, begin + std::min({stream.units.get_length(), stream.run_length,
                                      std::max<uint64_t>(max_length, 1),
                                      options_.partition_count - begin % options_.partition_count})};
@@ -733,13 +754,22 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       builder.append_batch(batch);
       return check_progress(task);
     };
+    const uint64_t short_run_length = stream.traits.get_short_run_length();
     // The next unit is expected to be like the previous one.
     for (; end_unit < task.units.end && entry_count + unit_entry_count <= entry_limit_ * 9 / 8;
          ++end_unit) {
+      // A long run ends where another reader's short runs would.
+      const uint64_t unit_count = end_unit - task.units.begin;
+      if (unit_count > 0 && unit_count % short_run_length == 0 && is_store_slow() &&
+          has_short_runs(stream)) {
+        break;
+      }
       unit_entry_count = 0;
       RETURN_IF_ERROR(stream.source->read_unit(end_unit, append_batch));
       entry_count += unit_entry_count;
+      check_store_wait(*stream.source);
     }
+    stream.source->reset_wait_time();
     return entry_count;
   }
 
@@ -794,6 +824,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   std::atomic<uint64_t> used_size_ = 0;
   // Of one run. It drops after a run with too many keys, and then recovers.
   std::atomic<uint64_t> entry_limit_;
+  std::atomic<std::chrono::steady_clock::time_point> store_slow_until_{};
   std::atomic<uint64_t> progress_count_ = 0;
   StandbyReads standby_reads_{used_size_, std::min(budget_ / 4, kMaxStandbyBufferCapacity)};
 
@@ -840,6 +871,8 @@ void InputPipeline::follow_hint(uint64_t unit, const data::SeekHint& hint) {
 uint64_t InputPipeline::get_progress_count() const { return state_->get_progress_count(); }
 
 bool InputPipeline::is_waiting_for_memory() const { return state_->is_waiting_for_memory(); }
+
+bool InputPipeline::is_store_slow() const { return state_->is_store_slow(); }
 
 std::vector<UnitRange> InputPipeline::list_fetched_ranges() const {
   return state_->list_fetched_ranges();

@@ -53,6 +53,8 @@ class InputPipeline {
   uint64_t get_progress_count() const;
   // Whether units wait only until prepared runs are dropped.
   bool is_waiting_for_memory() const;
+  // Whether runs of compressed text are shortened, because they wait for the store.
+  bool is_store_slow() const;
   // Returns the units of remote input that wait only for their decoding.
   std::vector<UnitRange> list_fetched_ranges() const;
 

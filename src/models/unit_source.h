@@ -73,6 +73,14 @@ class UnitSource {
 
   bool has_large_zstd_file() const { return seek_index_ && seek_index_->has_large_zstd_file(); }
 
+  // As those of data::SeekIndex.
+  std::chrono::nanoseconds get_wait_time() const {
+    return seek_index_ ? seek_index_->get_wait_time() : std::chrono::nanoseconds(0);
+  }
+  void reset_wait_time() {
+    if (seek_index_) seek_index_->reset_wait_time();
+  }
+
   // Returns a source with which another thread can read other units. Requires shuffled input.
   UnitSource share_rows() const;
 

@@ -72,6 +72,7 @@ class WorkerInput {
     for (const UnitRange units : pipeline_.list_fetched_ranges()) {
       progress.fetched_ranges.push_back(convert_range(units));
     }
+    progress.is_store_slow = pipeline_.is_store_slow();
     return progress;
   }
 

@@ -232,13 +232,14 @@ def test_takeover_from_a_seek_point_on_a_shared_link_commits_in_time(
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the prefetch of later files takes most of the link")
+@pytest.mark.parametrize("file_count, row_count", [(8, 170_000), pytest.param(
+    12, 100_000, marks=pytest.mark.xfail(strict=False, raises=AssertionError,
+                                         reason="files below 32 MiB are requested whole"))])
 def test_takeover_among_several_files_on_a_shared_link_commits_in_time(
-        server, start_job):  # noqa: F811
-    put_random_object(server, compress_with_gzip, 170_000)
+        server, start_job, file_count, row_count):  # noqa: F811
+    put_random_object(server, compress_with_gzip, row_count)
     contents, _ = server.objects.pop("/bucket/clicks")
-    for index in range(8):
+    for index in range(file_count):
         server.put_object(f"/bucket/clicks/{index}", contents)
     check_commits_after_loss(server, start_job("--order", "time"), 0.03)
 

@@ -66,6 +66,12 @@ void Scheduler::update_held_units(WorkerState& worker, const pb::WorkerReport& r
   add_ranges(input.prepared_bounds(), valid_units, held_units);
   std::vector<UnitRange> obsolete_ranges;
   for (const auto& [end, entry] : worker.unprepared_units) {
+    if (WorkerState* reader = find_overtaking_reader(worker, entry.units)) {
+      open_units_.move_units(entry.units, worker.id, reader->id, {});
+      update_queues(*reader);
+      obsolete_ranges.push_back(entry.units);
+      continue;
+    }
     std::ranges::copy(uncommitted_units_.list_gaps(entry.units),
                       std::back_inserter(obsolete_ranges));
   }
@@ -86,6 +92,25 @@ void Scheduler::update_held_units(WorkerState& worker, const pb::WorkerReport& r
   }
   if (worker.is_draining || worker.is_stalled) return;
   for (const auto& [end, entry] : held_units) adopt_units(worker, entry.units);
+}
+
+// Returns another worker that is reading the units, if the worker's fetch of them is late and the
+// first of them is committed. That fetch would only take bandwidth from the other. Else null.
+WorkerState* Scheduler::find_overtaking_reader(const WorkerState& worker, UnitRange units) {
+  const ReadState* read = worker.find_read(units);
+  if (uncommitted_units_.find(units.begin) != nullptr || !find_split_end(units.begin) ||
+      fixed_assignment_ || read == nullptr || read->is_fetched ||
+      !timing_.predict_finish(worker, *read, /*move_count=*/0, now_).misses_deadline) {
+    return nullptr;
+  }
+  for (auto& [other_id, other] : workers_) {
+    const auto* entry = other.unprepared_units.find(units.end - 1);
+    if (entry != nullptr && entry->units.begin > units.begin && can_read(other) &&
+        other.fault_count == 0 && !other.failures) {
+      return &other;
+    }
+  }
+  return nullptr;
 }
 
 void Scheduler::update_reads(WorkerState& worker, const pb::HeldUnits& input) {

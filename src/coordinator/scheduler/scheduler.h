@@ -229,6 +229,7 @@ class Scheduler {
   void update_held_units(WorkerState& worker, const pb::WorkerReport& report);
   void update_reads(WorkerState& worker, const pb::HeldUnits& input);
   void add_read(WorkerState& worker, const ReadState& read);
+  WorkerState* find_overtaking_reader(const WorkerState& worker, UnitRange units);
   void finish_fetch(const WorkerState& worker, ReadState& read);
   void adopt_units(WorkerState& worker, UnitRange units);
   void add_assigned_bounds(pb::SchedulerCheckpoint& checkpoint) const;

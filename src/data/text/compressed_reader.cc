@@ -269,6 +269,7 @@ class CompressedReader final : public FileReader {
     const auto start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(const TextChunk chunk, pass_.stream->read_chunk());
     pass_.read_time += std::chrono::steady_clock::now() - start_time;
+    if (is_paced_) file_.options.seek_index->add_wait_time(paced_source_->take_wait_time());
     pass_.stored_size += pass_.stream->get_stored_offset() - start_offset;
     pass_.text_size += chunk.get_text().size();
     pass_.is_finished = chunk.get_text().empty();

@@ -61,6 +61,13 @@ TEST_F(HeldInputTest, WaitingTimeOutlivesASessionAndRestartsWithAReadyRun) {
               testing::Each(testing::Property(&pb::HeldUnits::UnpreparedRange::waiting_ms, 500)));
 }
 
+TEST_F(HeldInputTest, RunThatASlowStoreHasShortenedDoesNotRestartTheWaitingTime) {
+  input_.start({.on_assigned = [](const Assignment&) {},
+                .get_progress = [] { return InputProgress{.is_store_slow = true}; }});
+  input_.add_ready_run({0, 2}, nullptr);
+  EXPECT_EQ(make_report(7000).unprepared_ranges(0).waiting_ms(), 7000);
+}
+
 TEST_F(HeldInputTest, ReportsASeekHintOncePerSessionWhenTrainingReachesIt) {
   input_.add_seek_hint(4, {44});
   input_.add_seek_hint(8, {88});

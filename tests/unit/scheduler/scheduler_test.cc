@@ -257,6 +257,44 @@ TEST_F(SchedulerTest, SlowReadMovesAfterAFailoverAlthoughNoOtherReadFinishes) {
   EXPECT_GT(now_ - start_time, 3s);
 }
 
+TEST_F(SchedulerTest, OvertakenReadEndsOnlyIfItsFetchIsLate) {
+  pb::JobSpec spec = make_spec(1, 0);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->add_split_unit_counts(10);
+  const struct {
+    const char* name;
+    uint32_t waiting_ms;
+    bool is_fetched;
+    bool has_other_reader;
+    int64_t expected_revoked_end;
+  } test_cases[] = {
+      {"late fetch", 7000, false, true, 10},
+      {"recent fetch", 1000, false, true, 1},
+      {"late decoding", 7000, true, true, 1},
+      {"only reader", 7000, false, false, 1},
+  };
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    start_job(spec);
+    log_commit({0, 0}, protocol::make_first_attempt_id(1, 0));
+    start_term();
+    for (const WorkerId worker_id : {1, 2}) add_worker(worker_id, 1);
+    pb::WorkerReport report;
+    report.mutable_input()->set_read_depth(1);
+    pb::HeldUnits::UnpreparedRange& range = *report.mutable_input()->add_unprepared_ranges();
+    range.set_begin(1);
+    range.set_end(10);
+    if (test_case.has_other_reader) scheduler_->handle_report(1, report, now_);
+    range.set_begin(0);
+    range.set_waiting_ms(test_case.waiting_ms);
+    range.set_is_fetched(test_case.is_fetched);
+    scheduler_->handle_report(2, report, now_);
+    const pb::WorkerUpdate update = scheduler_->take_effects(now_).updates[2];
+    ASSERT_EQ(update.revoked_ranges_size(), 1);
+    EXPECT_EQ(update.revoked_ranges(0).end(), test_case.expected_revoked_end);
+  }
+}
+
 TEST_F(SchedulerTest, SuccessorAssignsTheRestOfAPartlyCommittedSplitFirst) {
   pb::JobSpec spec = make_spec(40, 0);
   spec.mutable_scheduling()->set_prepares_runs(true);
