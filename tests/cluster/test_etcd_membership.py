@@ -399,3 +399,24 @@ def test_job_continues_after_kills_during_recovery(start_train):
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(entry["pid"], signal.SIGKILL)
     train.wait_for_commits(100)
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/dead-learner-blocks-recovery.md")
+def test_recovery_continues_without_a_coordinator_that_dies_as_a_learner(group):
+    def list_member_directories(index):
+        return set(group.data_directories[index].glob("etcd/member-*"))
+
+    group.kill(0, 1, 2)
+    previous_directories = [list_member_directories(index) for index in range(3)]
+    group.start(0, 1, 2)
+    start_order = []
+    deadline = time.monotonic() + 60
+    while len(start_order) < 2 and time.monotonic() < deadline:
+        start_order += [index for index in range(3) if index not in start_order
+                        and list_member_directories(index) - previous_directories[index]]
+        time.sleep(0.001)
+    learner_index = start_order[1]
+    group.processes[learner_index].send_signal(signal.SIGKILL)
+    [last_index] = {0, 1, 2} - set(start_order)
+    wait_until(lambda: group.run_etcdctl(last_index, "get", "x", timeout_seconds=1),
+               "the third member joins the seed", timeout_seconds=15)
