@@ -191,3 +191,14 @@ def test_server_that_cannot_reach_its_peers_leaves_the_shards_replicated(
         return samples[-1][0] - last_failure_time >= 3
     cluster.wait_for_status(stays_redundant, "two copies of every shard for 3 s",
                             timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
+
+
+def test_job_starts_without_servers_that_have_just_become_silent(cluster):
+    servers = [cluster.start_server(name) for name in "abcde"]
+    cluster.start_worker(1)
+    cluster.wait_for_status(lambda status: len(status.get("servers", [])) == 5)
+    pause_processes([server.pid for server in servers[3:]])
+    cluster.start_command("submit", *JOB_ARGUMENTS, "--clocks=100000", "--shards=30",
+                          "--servers=5", "--output", cluster.directory / "out")
+    cluster.wait_for_status(lambda status: int(status["committed_unit_count"]) > 0,
+                            "the first commit", timeout_seconds=20)

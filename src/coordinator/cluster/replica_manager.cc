@@ -312,6 +312,8 @@ void ReplicaManager::make_first_map() {
       return;
     }
   }
+  // The session of an idle server can outlast its machine.
+  if (servers_.is_any_report_awaited()) return pause_reason_.clear();
   const std::vector<ServerCapacity> capacities = list_liveness();
   // A drained server is the last resort for one replica of a shard, so it can still be stopped.
   pb::ShardMapChanged change = plan_first_map(get_map(), spec.shard_count(), capacities);

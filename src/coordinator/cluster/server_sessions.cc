@@ -75,6 +75,7 @@ void ServerSessions::handle_report(net::ConnectionId connection, const pb::Serve
   Session& session = entry->second;
   if (session.stream) session.stream->acknowledge(report.received_index());
   session.contact_time = context_.get_running_time();
+  session.is_report_awaited = false;
   const protocol::JobState& state = log_.get_durable_state();
   if (has_finished_job(state) && report.received_index() >= state.get_log_index())
     session.job_id = 0;
@@ -120,6 +121,7 @@ void ServerSessions::handle_durable_state() {
         continue;
       }
       session.is_admitted = false;
+      session.is_report_awaited = true;
       session.stream.reset();
     }
     admit_waiting_servers();
@@ -174,6 +176,12 @@ bool ServerSessions::has_enough_servers() const {
   return server_count >= required_count ||
          (2 * server_count > required_count && state.get_known_server_count() >= required_count &&
           context_.get_time_since(arrival_time_) >= 3 * rpc::kNodeTimeout);
+}
+
+bool ServerSessions::is_any_report_awaited() const {
+  return std::ranges::any_of(sessions_, [](const auto& entry) {
+    return entry.second.server_id && entry.second.is_report_awaited;
+  });
 }
 
 void ServerSessions::fill_idle_status(pb::JobStatus& status) const {

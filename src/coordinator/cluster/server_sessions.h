@@ -37,6 +37,10 @@ class ServerSessions {
   // majority if the cluster has had that many and the others are down.
   bool has_enough_servers() const;
 
+  // Returns whether a registered server has sent nothing since the job's creation. Its session
+  // ends once it is lost.
+  bool is_any_report_awaited() const;
+
   // Between jobs: lists the connected servers, and those of the last job that are missing.
   void fill_idle_status(pb::JobStatus& status) const;
 
@@ -44,6 +48,7 @@ class ServerSessions {
   struct Session {
     uint64_t job_id = 0;  // The job that the server may be hosting.
     pb::ServerHello hello;
+    bool is_report_awaited = false;
     bool has_warned = false;
     bool is_admitted = false;
     std::optional<protocol::ServerId> server_id;  // Unset while it waits, and after the job's end.
