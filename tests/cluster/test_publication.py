@@ -317,6 +317,31 @@ def test_reads_of_the_submitter_follow_its_outage_timeout(storage, cluster):
     assert submitter.wait_for_exit() == 1 and "HTTP status 503" in submitter.read_log()
 
 
+@pytest.mark.parametrize("method, suffix", [("GET", "day-1/part"), ("PUT", "model.json")])
+def test_submitter_waits_for_a_hung_store_only_for_its_outage_timeout(storage, cluster, method,
+                                                                      suffix):
+    storage.select_request_fault = barrier = RequestBarrier(
+        lambda request: request.command == method and request.path.endswith(suffix))
+    submitter = cluster.run_job(*make_night_arguments(1), "--outage-timeout-seconds", 3)
+    barrier.release_requests()
+    assert submitter.wait_for_exit() == 1 and "stalled for 3 s" in submitter.read_log()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/hung-store-exceeds-outage-timeout.md")
+def test_submitter_spends_one_outage_timeout_on_consecutive_requests(storage, cluster):
+    failed_requests = set()
+
+    def select_fault(request):
+        if failed_requests or request.command == "DELETE":
+            failed_requests.add((request.command, request.path))
+        return "unavailable" if failed_requests else None
+
+    storage.select_request_fault = select_fault
+    cluster.run_submitter(*make_night_arguments(1), "--outage-timeout-seconds", 1)
+    assert len(failed_requests) == 1
+
+
 def test_pattern_selects_the_last_of_models_and_outputs(cluster, tmp_path):
     def run_night(day, output_name):
         cluster.run_job("--model", "integer", "--data", f"s3://bucket/day-{day}/", "--init-model",
