@@ -4,25 +4,29 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the upgrades
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_job_finishes_with_another_output`, `tests/cluster/test_upgraded_commands.py::test_job_finishes_without_its_long_file_list` (expected to fail)
-- **Known issue:** A job of 0.2.0 with over about 15,000 input files cannot be finished if its `--output`, which has their list, is lost.
+- **Test:** `tests/cluster/test_upgraded_commands.py::test_job_finishes_with_another_output`, `tests/cluster/test_upgraded_commands.py::test_job_finishes_without_its_long_file_list`, `test_other_input_is_not_given_a_job_without_its_long_file_list`, `test_job_on_conversions_finishes_without_its_long_file_list` (expected to fail)
+- **Known issue:** A job of 0.2.0 with over about 15,000 input files usually cannot be finished if its `--output`, which has their list, is lost; small uncompressed local files are the exception.
 
 Both paths planned a new job, with the current reading rules and file order, and required the stored job to equal it. A lost
 conversion is now made directly from its source, with the job's own schema. With another output, the files are compared as a set within each location,
 and across reading versions the format is compared on its options.
 
-A job of 0.2.0 whose long file list was lost with `--output` still cannot finish: `submit` exits with 1, and names the missing
-`.workload-*.zst`. That file had the whole workload, with the schema and the unit layout, and the commit log has only its size and
-checksum. Later releases keep a summary there.
+Release 0.2.0 kept a job's whole workload, with the schema and the unit layout, in the `.workload-*.zst` of a long file list. The commit log
+has only its size and checksum; later releases keep a summary there. A new plan alone cannot replace it: a wrong guess of the layout would apply
+rows twice or never.
 
-Two ways to make the file again were examined, and neither was implemented:
+**Fix:** `rebuild_legacy_workload` reduces a new plan, in the file order of 0.2.0, to that release's fields and defaults. The result is used only if
+it has the recorded checksum. On jobs that 0.2.0 itself had planned:
 
-- An exact copy could be verified by the checksum. But release 0.2.0 itself, run twice on the same input, wrote different workloads: it
-  stores the millisecond at which it sampled a large file. A copy would take a search for that time, and that release's column
-  inference, sampler and hyperparameter search, bit for bit.
-- A new plan cannot be verified. The log says which units are committed, but only the lost layout says which rows those were, and its
-  order came from that search. A wrong guess would apply rows twice or never, which is worse than the refusal.
+| Input | Result |
+|---|---|
+| 5,000 small local CSV files, `lr` and `fm` | The job finished, with all 1,000,000 rows. |
+| 600 large local files | No match. Each has the millisecond at which it was sampled, and the log has no time. At 0.2 ms for a candidate, a search takes 5 hours for each possible day. |
+| 600 local gzip files | No match, and none is possible: the checksum and the `data` setting both cover the modification times of the 600 lost conversions, so nothing shows that the input is the job's. |
+| 5,000 CSV objects | No match. The planner now inspects only a sample of the objects. |
+| 600 gzip objects | No match. Four sampled statistics differ, and the layout depended on `--workers`. |
 
-`cancel` and the same command train it again.
+Shuffled order and `--damping` are not rebuilt either. Without a match `submit` exits with 1 and names the missing file; `cancel` and the same command
+train the job again.
 
-**Cost:** none.
+**Cost:** that refusal now follows a planning.

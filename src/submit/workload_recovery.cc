@@ -9,6 +9,7 @@
 #include "data/conversion.h"
 #include "data/file_header.h"
 #include "data/input_files.h"
+#include "migration/legacy_workload.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
 #include "submit/init_model.h"
@@ -93,6 +94,22 @@ Result<pb::Workload> plan_workload_again(const JobCommand& command, const pb::Jo
   return models::parse_workload(new_spec.workload());
 }
 
+// Release 0.2.0 kept the whole workload in the lost file, and only its checksum in the log.
+Result<pb::Workload> recover_legacy_workload(const JobCommand& command, const pb::JobSpec& spec,
+                                             const Status& read_error) {
+  JobOptions job = command.job;
+  migration::restore_legacy_file_order(job.input);
+  Result<pb::Workload> new_plan =
+      plan_workload_again({job, command.run, command.scratch_directory}, spec);
+  if (!new_plan.ok()) {
+    return make_error(new_plan.status().code(), "{}; it cannot be made again: {}",
+                      read_error.message(), new_plan.status().message());
+  }
+  auto workload = migration::rebuild_legacy_workload(spec, *std::move(new_plan));
+  if (!workload) return read_error;
+  return *std::move(workload);
+}
+
 Status restore_file_list(const pb::JobSpec& spec, const std::string& option_name,
                          bool has_same_hash, const pb::Manifest& new_manifest,
                          pb::Manifest& manifest) {
@@ -164,7 +181,8 @@ Result<pb::Workload> recover_workload(const JobCommand& command, const pb::JobSp
   Result<pb::Workload> workload = models::parse_workload(stored_spec.workload());
   if (workload.ok()) return workload;
   std::optional<pb::Workload> summary = models::parse_workload_summary(stored_spec.workload());
-  if (workload.status().code() != ErrorCode::kNotFound || !summary) return workload;
+  if (workload.status().code() != ErrorCode::kNotFound) return workload;
+  if (!summary) return recover_legacy_workload(command, stored_spec, workload.status());
   if (is_sealed) {
     ASSIGN_OR_RETURN(const bool is_deleted, is_input_deleted(command));
     if (is_deleted) return *std::move(summary);

@@ -18,7 +18,7 @@ from model_files import load_records
 
 JOBS = [(release, job_name) for release in upgrade_jobs.RELEASES
         for job_name in upgrade_jobs.describe_jobs(release)
-        if job_name not in ("sealed", "long-list", "admission")]
+        if job_name not in ("sealed", "long-list", "long-gzip-list", "admission")]
 
 
 class UnfinishedJob:

@@ -193,6 +193,21 @@ def test_job_finishes_with_another_output(extract_job, start_nodes, tmp_path, re
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="release 0.2.0 has kept the job's whole workload in the lost file")
+def test_job_on_conversions_finishes_without_its_long_file_list(extract_job, start_nodes, tmp_path):
+    job = extract_job("0.2.0", "long-gzip-list")
+    upgrade_jobs.write_long_list_input(tmp_path / "input", upgrade_jobs.encode_gzip_table)
+    run_spotps(*start_nodes(job), "--output", "out")
+    job.check_model()
+
+
+def test_other_input_is_not_given_a_job_without_its_long_file_list(extract_job, start_nodes,
+                                                                   tmp_path):
+    job = extract_job("0.2.0", "long-list")
+    upgrade_jobs.write_long_list_input(tmp_path / "input", lambda row: row.replace(b" 7:", b" 8:"))
+    refusal = run_spotps(*start_nodes(job), "--output", "out", check=False)
+    assert refusal.returncode == 1 and ".workload-" in refusal.stderr
+
+
 def test_job_finishes_without_its_long_file_list(extract_job, start_nodes, tmp_path):
     job = extract_job("0.2.0", "long-list")
     upgrade_jobs.write_long_list_input(tmp_path / "input")

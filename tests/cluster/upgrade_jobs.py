@@ -91,6 +91,7 @@ def describe_jobs(release):
                              "--admission-count", 3]
     else:
         jobs["long-list"] = ["--model", "integer", *data, "--unit-size", 2]
+        jobs["long-gzip-list"] = jobs["long-list"]
         for order in ("time", "shuffle"):
             jobs[f"parquet-{order}"] = [*jobs["text"], "--order", order, "--unit-size", 2000]
     return {name: [*arguments, "--servers", 2, "--shards", 2, "--compute-time-ms", 30]
