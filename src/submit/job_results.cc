@@ -7,6 +7,7 @@
 
 #include "base/file_system.h"
 #include "models/custom/custom_manifest.h"
+#include "models/model.h"
 #include "models/store/model_input.h"
 #include "submit/commit_history.h"
 #include "submit/input_comparison.h"
@@ -107,6 +108,10 @@ class ResultWriter {
     }
     if (const float ratio = workload_.training().uncapped_scale_ratio(); ratio > 0) {
       (*metadata.mutable_job_settings())[kUncappedScaleRatioSetting] = fmt::to_string(ratio);
+    }
+    if (models::get_model(workload_.model().kind()).is_predictive()) {
+      (*metadata.mutable_job_settings())[kMeanFeatureCountSetting] =
+          fmt::format("{:.4g}", workload_.manifest().mean_feature_count());
     }
     // The conversion of the job has replaced them, so a warm start must not inherit them.
     if (!spec.legacy_tables().empty())

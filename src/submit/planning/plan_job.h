@@ -20,6 +20,9 @@ struct InitialModel {
   std::string location;
   bool has_stationary_rates = false;
   float uncapped_scale_ratio = 1;  // As in TrainingSettings.
+  // Of the model's last job.
+  uint32_t given_epoch_count = 1;
+  std::optional<float> mean_feature_count;
 };
 
 // What the user asks for. An unset option is chosen from the model, the input and the fleet.

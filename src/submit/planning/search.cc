@@ -52,15 +52,24 @@ struct Trial {
 };
 
 // Returns the table of --init-model if its rates hold for this job. They do not if they are for the
-// update rule of release 0.1.0, or if the job's input outweighs the model's.
+// update rule of release 0.1.0, or if the job's input outweighs the model's. Nor do they
+// with longer rows or more epochs, which need lower rates.
 const pb::TableSpec* find_continued_rates(const JobOptions& options, const pb::Workload& workload) {
   constexpr uint64_t kMaxSizeRatio = 2;
+  constexpr double kMaxRowLengthRatio = 1.1;
   const std::optional<InitialModel>& model = options.initial_model;
   const bool is_continued =
       model && model->table.blends_updates() &&
       model->table.column_groups_size() == (workload.model().factor_count() > 0 ? 2 : 1) &&
       workload.manifest().estimated_row_count() <= kMaxSizeRatio * model->example_count;
-  return is_continued ? &model->table : nullptr;
+  if (!is_continued) return nullptr;
+  // With real labels, a trial from the model checks its rates.
+  if (models::get_model(workload.model().kind()).has_real_labels()) return &model->table;
+  const bool has_more_steps =
+      options.epoch_count > model->given_epoch_count ||
+      workload.manifest().mean_feature_count() >
+          kMaxRowLengthRatio * model->mean_feature_count.value_or(HUGE_VALF);
+  return has_more_steps ? nullptr : &model->table;
 }
 
 // Replaces each rate that options leaves unset, and its initial accumulator, with those of table,
