@@ -18,4 +18,20 @@ where sequential PyTorch keeps 0.83, so the small case does not show a miss. Fac
 would be a new feature. `lr` with default units on 400 features per row was not run either; [the bound on its
 damping](../amplified-pass.md#short-passes) applies to it.
 
+**Tried:** other constants, in a single-process emulation of the network and the servers' optimizers that is not part of the project. It gives 0.4298 and 0.4278 for
+two settings at which clusters had 0.4304 and 0.4277. Single runs on the test's input, at a delay of 1,640 units of 15 rows; the target is 0.4287:
+
+| Change | Log-loss |
+|---|---|
+| None; a delay of 400; no delay | 0.4298; 0.4289; 0.4276 |
+| Factors' damping 2 or 32 instead of 8; weights' damping 32 | 0.4296, 0.4293; 0.4293 |
+| Pulls that extrapolate the dense layers by one step | 0.4298 |
+| Muon's momentum 0.7 or 0.95 instead of 0.9 | 0.4346, 0.4290 |
+| Muon's rate 1.5 or 5 instead of 3 | 0.4341, 0.4284 |
+| Embedding rates 0.1 and 0.05 instead of 0.29 and 0.094 | 0.4279 |
+| Those with Muon's rate 5; with momentum 0.95 | 0.4266; 0.4255 |
+
+So rates that `--table` accepts meet the target in the emulation. They also gain 1% on an input with 100 times the keys. The defaults were not changed: lower embedding rates
+[lose up to 2% on other inputs](../dense-optimizer.md#wrong-guesses), and Muon's rate of 5 passes by less than the emulation's error. Checking that rate on clusters with real data is left to try.
+
 **Cost:** none.

@@ -207,6 +207,16 @@ def test_heavy_tailed_weights_do_not_degrade_the_initial_model(tmp_path):
     assert loss < 1.01 * first_loss
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/few-huge-weights-degrade-warm-start.md")
+def test_three_huge_weights_do_not_degrade_the_initial_model(tmp_path):
+    first_loss = compute_held_out_loss(tmp_path, "first", draw_rows(11, 0, 5000))
+    rows = draw_rows(19, 0.001, 5000)
+    rows["w"] **= 2
+    loss = compute_held_out_loss(tmp_path, "second", rows, "--init-model", tmp_path / "first/model")
+    assert loss < 1.025 * first_loss  # Tuned sequential AdaGrad has 1.019 times first_loss.
+
+
 def test_a_rate_of_sgd_holds_for_uneven_weights(tmp_path):
     rows = draw_rows(12, 0.05, 30_000)
     rows["w"] = np.minimum(rows["w"], 20)
