@@ -16,3 +16,4 @@ was relative to the capped weights, and so lowered thousands of rows. No release
 
 **Cost:** two more trials on such input. Of 44 inputs with other uneven weights, four are worse than before by over 0.5%, the worst by 1.7%; none of the four is worse than with 0.3.0.
 Two small inputs with log-normal weights and rare clicks stay 1.5% and 2.1% above 0.3.0.
+Five whose rows of weight 1 are consecutive stay 3% to 4% above it, probably because 0.3.0 [did not normalize such units](weight-one-units-are-not-normalized.md).
