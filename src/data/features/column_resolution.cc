@@ -239,13 +239,25 @@ class ColumnResolver {
     RETURN_IF_ERROR(check_feature_columns(headers_.front()));
     if (!options_.is_scoring || schema_.feature_columns().empty()) {
       RETURN_IF_ERROR(check_column_options());
+      NameSet filled_names = make_filled_names(schema_);
       mark_unused_columns(headers_, options_);
       RETURN_IF_ERROR(add_new_columns());
+      RETURN_IF_ERROR(record_filled_columns(std::move(filled_names)));
       RETURN_IF_ERROR(resolve_list_separator());
     }
     for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_feature_columns(header));
     if (!schema_.feature_columns().empty()) return check_sampled_cells();
     return make_header_error(headers_.front(), "found no feature column (is --separator needed?)");
+  }
+
+  // filled_names are those of the model and of the converted files.
+  Status record_filled_columns(NameSet filled_names) {
+    ASSIGN_OR_RETURN(const TableSample* sample, get_table_sample());
+    for (const auto& [name, column] : *sample) {
+      if (!column.cells.empty() || column.duration_unit_ns != 0) filled_names.insert(name);
+    }
+    store_filled_names(filled_names, schema_);
+    return {};
   }
 
   // The cells must fit the model's profiles, and then those of the input's other files.

@@ -108,7 +108,7 @@ Status TypeMerger::add_schema(const pb::InputSchema& schema) {
   profiles_.insert(profiles_.end(), schema.profiles().begin(), schema.profiles().end());
   for (const auto& [name, type] : map_categorical_types(schema))
     RETURN_IF_ERROR(merge_type(type, types_[name]));
-  return {};
+  return duration_units_.add_schema(schema);
 }
 
 void TypeMerger::store_types(pb::InputSchema& schema) const {
@@ -127,6 +127,7 @@ void TypeMerger::store_types(pb::InputSchema& schema) const {
       merge_column_profile(profile, schema);
     }
   }
+  duration_units_.store_units(schema);
 }
 
 Status check_scored_types(const pb::InputSchema& model_schema,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "data/features/duration_units.h"
 #include "data/manifest.pb.h"
 
 // Each conversion infers the types of categorical columns from its own cells. A type is a set of
@@ -39,6 +40,7 @@ class TypeMerger {
 
  private:
   CategoricalTypes types_;
+  DurationUnitMerger duration_units_;
   std::vector<pb::ColumnProfile> profiles_;
   std::string list_separator_;
   bool is_list_separator_given_;

@@ -31,12 +31,64 @@ Cell convert_duration(const Cell& count, uint32_t stored_unit_ns, uint32_t unit_
   return static_cast<double>(static_cast<long double>(*number) * factor);
 }
 
+NameSet make_filled_names(const pb::InputSchema& schema) {
+  const absl::flat_hash_set<uint32_t> unfilled_indexes(schema.unfilled_field_indexes().begin(),
+                                                       schema.unfilled_field_indexes().end());
+  NameSet names;
+  for (const Column& column : make_feature_columns(schema)) {
+    if (!unfilled_indexes.contains(column.field_index)) names.insert(column.name);
+  }
+  return names;
+}
+
+void store_filled_names(const NameSet& filled_names, pb::InputSchema& schema) {
+  schema.clear_unfilled_field_indexes();
+  if (schema.format() != pb::FORMAT_CSV) return;
+  for (const Column& column : make_feature_columns(schema)) {
+    if (!filled_names.contains(column.name)) schema.add_unfilled_field_indexes(column.field_index);
+  }
+}
+
+Status check_same_duration_unit(const std::string& column_name, uint32_t actual_unit_ns,
+                                uint32_t expected_unit_ns) {
+  if (actual_unit_ns == 0 || expected_unit_ns == 0 || actual_unit_ns == expected_unit_ns) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "column {} counts durations in units of {} ns; expected {} ns (convert "
+                    "every file with one --model, or read the Parquet files)",
+                    quote_text(column_name), actual_unit_ns, expected_unit_ns);
+}
+
+Status DurationUnitMerger::add_schema(const pb::InputSchema& schema) {
+  const NameSet names = make_filled_names(schema);
+  for (const Column& column : make_feature_columns(schema)) {
+    const bool is_first = names.contains(column.name) && filled_names_.insert(column.name);
+    if (column.duration_unit_ns == 0) continue;
+    const auto known_unit =
+        known_units_.try_emplace(convert_to_lowercase(column.name), column.duration_unit_ns).first;
+    RETURN_IF_ERROR(
+        check_same_duration_unit(column.name, column.duration_unit_ns, known_unit->second));
+    if (!is_first) continue;
+    pb::ColumnProfile& profile = *first_units_.add_profiles();
+    profile.set_name(column.name);
+    profile.set_duration_unit_ns(column.duration_unit_ns);
+  }
+  return {};
+}
+
+void DurationUnitMerger::store_units(pb::InputSchema& schema) const {
+  inherit_duration_units(first_units_, schema);
+  store_filled_names(filled_names_, schema);
+}
+
 void resolve_duration_units(const std::optional<pb::InputSchema>& model_schema,
                             TableSample& sample) {
   std::map<std::string, uint32_t> model_units;
   if (model_schema) {
-    for (const Column& column : make_feature_columns(*model_schema))
+    const NameSet filled_names = make_filled_names(*model_schema);
+    for (const Column& column : make_feature_columns(*model_schema)) {
+      if (!filled_names.contains(column.name)) continue;
       model_units[convert_to_lowercase(column.name)] = column.duration_unit_ns;
+    }
   }
   for (auto& [name, column] : sample) {
     std::set<uint32_t> units;
@@ -61,7 +113,7 @@ void resolve_duration_units(const std::optional<pb::InputSchema>& model_schema,
 }
 
 void clear_duration_units(const pb::InputSchema& model_schema, pb::InputSchema& schema) {
-  const NameSet names = make_feature_names(model_schema);
+  const NameSet names = make_filled_names(model_schema);
   for (pb::ColumnProfile& profile : *schema.mutable_profiles()) {
     if (names.contains(profile.name())) profile.clear_duration_unit_ns();
   }

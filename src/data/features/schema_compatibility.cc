@@ -228,14 +228,8 @@ Status check_same_column_types(const pb::InputSchema& model_schema,
                         quote_text(expected.name));
     }
     const Column& actual = input.get_columns()[*index];
-    if (actual.duration_unit_ns != 0 && expected.duration_unit_ns != 0 &&
-        actual.duration_unit_ns != expected.duration_unit_ns) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "column {} counts durations in units of {} ns; expected {} ns (convert "
-                        "every file with one --model, or read the Parquet files)",
-                        quote_text(expected.name), actual.duration_unit_ns,
-                        expected.duration_unit_ns);
-    }
+    RETURN_IF_ERROR(check_same_duration_unit(expected.name, actual.duration_unit_ns,
+                                             expected.duration_unit_ns));
     std::string actual_type = describe_type(actual);
     std::string expected_type = describe_type(expected);
     if (have_other_boolean_keys(actual, expected) || have_other_boolean_keys(expected, actual)) {
