@@ -247,20 +247,24 @@ Status check_converted_rate(const std::vector<Candidate>& candidates, const Inpu
                     option, rate);
 }
 
-Status apply_binary_schemas(const std::vector<Candidate>& candidates,
-                            const pb::InputSchema& given_schema, InputOptions& options) {
+Status apply_binary_schemas(std::vector<Candidate>& candidates, const pb::InputSchema& given_schema,
+                            InputOptions& options) {
   RETURN_IF_ERROR(check_converted_rate(candidates, options));
   const pb::InputSchema* first_schema = nullptr;
   const pb::InputSchema inherited_schema = options.schema;
   bool has_added_columns = false;
   TypeMerger merger(!given_schema.list_separator().empty());
   if (options.model_schema) RETURN_IF_ERROR(merger.add_schema(*options.model_schema));
-  for (const Candidate& candidate : candidates) {
-    const pb::InputSchema& schema = candidate.binary_schema;
+  for (Candidate& candidate : candidates) {
+    pb::InputSchema& schema = candidate.binary_schema;
     if (candidate.result.file.format() != pb::FORMAT_BINARY) continue;
     Status status = first_schema == nullptr ? apply_binary_schema(schema, given_schema, options)
                                             : check_same_conversion(*first_schema, schema);
     if (first_schema == nullptr) first_schema = &schema;
+    if (&schema == first_schema && options.model_schema && options.merges_binary_types) {
+      inherit_optional_columns(*options.model_schema, schema);
+      inherit_optional_columns(*options.model_schema, options.schema);
+    }
     if (status.ok() && !options.is_scoring && options.merges_binary_types) {
       if (&schema == first_schema)
         has_added_columns = add_missing_columns(inherited_schema, options.schema);

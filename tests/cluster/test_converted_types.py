@@ -224,3 +224,12 @@ def test_long_rows_of_several_files_are_sampled(tmp_path, encode):
         return read_keys(directory, "--ignore-columns", "text")
 
     assert read_price_keys("x" * 36_000) == read_price_keys("x")
+
+
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_optional_column_stays_optional_in_a_converted_warm_start(tmp_path, file_count):
+    paths = [convert_without_value_column(tmp_path / "first.csv"),
+             convert_cells(tmp_path / "second.csv", ["x", "y"] * 30)]
+    model = train_model(tmp_path / "first", *paths)
+    model = train_model(tmp_path / "second", *paths[::-1][:file_count], "--init-model", model)
+    check_text_predictions(model, paths)

@@ -6,6 +6,14 @@
 #include "data/text/tokens.h"
 
 namespace spotps::data {
+namespace {
+
+void freeze_field_indexes(pb::InputSchema& schema) {
+  const std::vector<std::string> field_names = list_field_names(schema);
+  schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());
+}
+
+}  // namespace
 
 bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& schema) {
   if (source_schema.format() != pb::FORMAT_CSV || schema.format() != pb::FORMAT_CSV ||
@@ -24,10 +32,7 @@ bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& 
   }
   if (names.empty()) return false;
   // Crosses follow the columns, and must keep the field indexes that the converted rows have.
-  if (!schema.crosses().empty()) {
-    const std::vector<std::string> field_names = list_field_names(schema);
-    schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());
-  }
+  if (!schema.crosses().empty()) freeze_field_indexes(schema);
   schema.mutable_optional_columns()->MergeFrom(names);
   const NameSet added_names(names);
   for (const auto& [source_names, typed_names] :
@@ -47,6 +52,20 @@ bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& 
     if (added_names.contains(profile.name())) *schema.add_profiles() = profile;
   }
   return true;
+}
+
+void inherit_optional_columns(const pb::InputSchema& model_schema, pb::InputSchema& schema) {
+  const NameSet model_names(model_schema.optional_columns());
+  NameList required_names;
+  NameList optional_names;
+  for (const std::string& name : schema.feature_columns()) {
+    *(model_names.contains(name) ? optional_names : required_names).Add() = name;
+  }
+  // A schema without feature_columns counts as unresolved.
+  if (optional_names.empty() || required_names.empty()) return;
+  freeze_field_indexes(schema);
+  *schema.mutable_feature_columns() = std::move(required_names);
+  schema.mutable_optional_columns()->MergeFrom(optional_names);
 }
 
 void merge_column_profile(const pb::ColumnProfile& source_profile, pb::InputSchema& schema) {

@@ -10,6 +10,9 @@ namespace spotps::data {
 // types, unless schema gives them another role. Returns whether it added one.
 bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& schema);
 
+// Makes the optional columns of model_schema optional in schema, which keeps its field indexes.
+void inherit_optional_columns(const pb::InputSchema& model_schema, pb::InputSchema& schema);
+
 // Adds what source_profile says about its column to the profile of that column in schema.
 void merge_column_profile(const pb::ColumnProfile& source_profile, pb::InputSchema& schema);
 
