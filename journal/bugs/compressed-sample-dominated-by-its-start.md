@@ -11,7 +11,7 @@ A version column of `1.5`, and later `2.0.1`, was refused only as gzip. The samp
 The rest came from a first conversion, which parsed with the start's types and could fail.
 
 **Fix:** a compressed CSV file that is converted has exactly the sample of its text. One decompression finds the text's size, and a second
-reads the plain file's byte ranges. No file is converted twice any more. A remote file that workers stream is still sampled in its first 8 MiB,
+reads the plain file's byte ranges. No file is converted twice any more. [A larger remote file](remote-compressed-file-typed-from-its-start.md) is still sampled in its first 8 MiB,
 because planning does not download it.
 
 On 1,000,000 synthetic rows sorted by a log-normal price, the gzip's validation log-loss was 0.60384. It is now 0.60245, as for zstd and for the

@@ -57,6 +57,11 @@ struct Candidate {
   bool needs_conversion() const {
     return !result.file.is_compressed() && (header.is_compressed || header.has_multiline_rows);
   }
+  // Whether a sample from across the text would download more of a streamed file than planning may.
+  bool is_sampled_at_start() const {
+    return result.file.is_compressed() && header.is_compressed &&
+           result.file.byte_count() > kReservoirSampleSize;
+  }
 };
 
 Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
@@ -370,10 +375,12 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
   const auto sample_file = [&](uint64_t index, int) -> Result<base::Completion> {
     const Candidate& candidate = *selection[index];
     const pb::InputFile& file = candidate.result.file;
-    ASSIGN_OR_RETURN(const TextReservoir reservoir, read_reservoir(candidate, options.schema));
-    // A file that is converted anyway gets the column types of its uncompressed text.
+    // A file that planning reads whole anyway gets the column types of its uncompressed text.
     const bool decompresses_file =
-        !file.is_compressed() && !options.is_scoring && file.format() == pb::FORMAT_CSV;
+        !candidate.is_sampled_at_start() && !options.is_scoring && file.format() == pb::FORMAT_CSV;
+    ASSIGN_OR_RETURN(
+        const TextReservoir reservoir,
+        decompresses_file ? TextReservoir() : read_reservoir(candidate, options.schema));
     ASSIGN_OR_RETURN(TableSample part,
                      file.format() == pb::FORMAT_PARQUET
                          ? sample_parquet_cells(file, candidate.header.layout, options, size)
