@@ -51,6 +51,9 @@ def test_first_line_of_a_quoted_cell_is_not_scored_as_a_row_with_backslash_escap
     pytest.param('text,b,c,d\n7,",x,lamp\n",x,"red,"\n', id="paired-stray-quotes-merge-rows",
                  marks=pytest.mark.xfail(strict=True, raises=AssertionError,
                                          reason="the lines are one valid RFC 4180 row")),
+    pytest.param('text\tb\nx\t"p\nq\tr"\n', id="tab-separated-multiline-row-is-split",
+                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
+                                         reason="the lines are two valid unquoted rows")),
     pytest.param('text\t\n"a\nb"\t\n', id="trailing-tab-splits-multiline-row"),
     pytest.param('text\tb\t\nx\t"a\nb"\t\n', id="trailing-tab-after-two-columns")])
 def test_ambiguous_lines_are_refused(tmp_path, text):
@@ -58,3 +61,12 @@ def test_ambiguous_lines_are_refused(tmp_path, text):
     result = run_spotps("predict", "--model", model, "--data", "-", input=text, check=False)
     assert result.returncode == 1
     assert "--multiline-rows" in result.stderr
+
+
+@pytest.mark.parametrize("row, arguments", [("a\tb", ["--separator", ","]),
+                                            ('"a\nb\nc\td"', ["--multiline-rows"])])
+def test_refusal_of_a_tab_in_a_single_column_names_the_option(tmp_path, row, arguments):
+    model = train_on_text(tmp_path, "label,text\n" + "1,x\n0,y\n" * 100)
+    command = ["predict", "--model", model, "--data", "-"]
+    assert arguments[0] in run_spotps(*command, input=f"text\n{row}\n", check=False).stderr
+    assert len(run_spotps(*command, *arguments, input=f"text\n{row}\n").stdout.split()) == 1

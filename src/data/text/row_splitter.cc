@@ -87,9 +87,11 @@ Status RowSplitter::split_row(std::string_view row) {
     try_syntax(row, syntax_);  // Restores the cells.
   }
   RETURN_IF_ERROR(status);
-  return make_error(ErrorCode::kInvalidArgument, "found {} columns separated by {}; expected {}{}",
-                    cells_.size(), quote_text(separator_), column_count_,
-                    has_trailing_separator_ ? " and a trailing separator" : "");
+  return make_error(
+      ErrorCode::kInvalidArgument, "found {} columns separated by {}; expected {}{}{}",
+      cells_.size(), quote_text(separator_), column_count_,
+      has_trailing_separator_ ? " and a trailing separator" : "",
+      column_count_ == 1 ? " (pass another --separator if it is part of the cell)" : "");
 }
 
 std::optional<std::string_view> RowSplitter::get_label_cell() const {
