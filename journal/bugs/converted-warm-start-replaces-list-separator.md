@@ -10,5 +10,6 @@ The model's lists were `a|b`. The next file had single elements, of which `video
 then read `a|b` as one feature, as in 0.3.0.
 
 **Fix:** either separator may be the right one, so two different ones are refused unless the command has `--list-separator`.
+That option replaces the model's separator, for converted files as for text, and as in 0.3.0. This breaks no promise: a warm start keeps its model's settings only unless the command changes them.
 
 **Cost:** files that really have different separators need that option.

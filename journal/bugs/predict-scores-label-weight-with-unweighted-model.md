@@ -13,5 +13,6 @@
 them, the file is refused with both readings.
 
 **Open:** without such evidence, the rows have the bytes of unlabeled rows that 0.3.0 scores correctly, so they are neither refused nor read otherwise.
+No fix is possible: for a model with the features 1 and 2, `1:3 2:1` is both a legal unlabeled row and a click of weight 3, and the two need different predictions.
 
 **Cost:** unlabeled rows that start with a real feature 1, or a tenth of them with an unknown feature 0 instead, need a label.
