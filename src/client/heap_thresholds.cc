@@ -12,6 +12,8 @@ void raise_heap_thresholds() {
   if (base::has_address_space_limit()) {
     // Setting glibc's initial threshold disables its adjustment.
     mallopt(M_MMAP_THRESHOLD, 128 << 10);
+    // Each further arena reserves 64 MiB of address space.
+    mallopt(M_ARENA_MAX, 1);
     return;
   }
   // When glibc frees a mapped block of up to 32 MiB, it raises M_MMAP_THRESHOLD to that size and

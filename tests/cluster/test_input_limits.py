@@ -194,6 +194,33 @@ def test_custom_worker_on_shuffled_parquet_survives_a_data_limit(tmp_path):
     assert "killed by signal" not in result.stderr
 
 
+THREADED_WORKER = """
+import pathlib, sys, threading, spotps
+def read_size():
+    return 1024 * int(pathlib.Path("/proc/self/status").read_text().split("VmSize:")[1].split()[0])
+threading.stack_size(1 << 20)
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        unit.push()
+initial_size = read_size()
+barrier = threading.Barrier(17)
+for _ in range(16):
+    threading.Thread(target=lambda: (bytearray(4096), barrier.wait())).start()
+barrier.wait()
+pathlib.Path(sys.argv[1]).write_text(str(read_size() - initial_size))
+"""
+
+
+def test_threads_of_a_custom_worker_reserve_no_arenas_under_an_address_space_limit(tmp_path):
+    (tmp_path / "rows.svm").write_text("1 1:1\n0 2:1\n" * 100)
+    (tmp_path / "worker.py").write_text(THREADED_WORKER)
+    run_train(tmp_path / "out", "--model", "custom", "--table", "counts:int64:1:add",
+              "--data", tmp_path / "rows.svm", "--worker-command",
+              f"prlimit --as={16_384 * MIB} {sys.executable} {tmp_path}/worker.py "
+              f"{tmp_path}/growth")
+    assert int((tmp_path / "growth").read_text()) < 64 * MIB
+
+
 def test_worker_on_shuffled_text_survives_a_data_limit(server, start_job,  # noqa: F811
                                                        start_process):
     features = " ".join(f"{key}:1" for key in range(1, 41))
