@@ -1,6 +1,7 @@
 """Servers that are drained, replaced, added, restarted on other disks or on slow links."""
 
 import contextlib
+import os
 import signal
 import sys
 import time
@@ -202,3 +203,16 @@ def test_job_starts_without_servers_that_have_just_become_silent(cluster):
                           "--servers=5", "--output", cluster.directory / "out")
     cluster.wait_for_status(lambda status: int(status["committed_unit_count"]) > 0,
                             "the first commit", timeout_seconds=20)
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="requires four idle cores")
+def test_small_model_with_4096_shards_regains_its_replicas(cluster):
+    servers = [cluster.start_server(name) for name in "abc"]
+    cluster.start_command("submit", *JOB_ARGUMENTS, "--clocks=100000", "--shards=4096",
+                          "--servers=3", "--output", cluster.directory / "out")
+    cluster.start_worker(1)
+    cluster.wait_for_status(lambda status: int(status["committed_unit_count"]) > 10)
+    servers[2].send_signal(signal.SIGKILL)
+    cluster.wait_for_loss("c")
+    cluster.wait_for_recovery()
+    cluster.run_command("status", "--compare-replicas")

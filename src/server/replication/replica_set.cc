@@ -17,6 +17,8 @@ constexpr uint64_t kTableBytesPerDeferredByte = 8;
 constexpr uint64_t kMinDeferredBytes = uint64_t{32} << 10;
 // Bounds the memory of the slices that a recovery reads ahead.
 constexpr uint64_t kSweepBacklogBytes = uint64_t{16} << 20;
+// Bounds the stages into which a request is split, because the search for a slice visits each.
+constexpr size_t kMaxStalledPartCount = 64;
 
 // Compute tasks can use rows after their job has ended.
 struct RowsWithSchema {
@@ -77,7 +79,7 @@ std::shared_ptr<ShardExecutor> ReplicaSet::make_executor(
 void ReplicaSet::install_rows(Replica& replica, std::shared_ptr<table::ShardRows> rows,
                               protocol::LogPosition position) {
   replica.install_rows(make_executor(std::move(rows)), position);
-  if (staged_.has_slices(replica.get_shard())) prune_all_stages();
+  if (staged_.has_slices(replica.get_shard())) prune_all_stages(replica.get_shard());
 }
 
 bool ReplicaSet::needs_snapshot(const Replica& replica) const {
@@ -162,24 +164,35 @@ void ReplicaSet::add_stage(protocol::AttemptId attempt_id, DurableStage added) {
 void ReplicaSet::add_stage_with_stalled_replicas(protocol::AttemptId attempt_id,
                                                  const DurableStage& added) {
   std::vector<std::vector<protocol::Slice>> parts(1);
+  std::vector<protocol::Slice> stalled_slices;
   for (const protocol::Slice& slice : added.stage->slices) {
     const Replica* const replica = find_replica(slice.shard);
     if (replica != nullptr && is_blocked(*replica)) {
-      parts.push_back(*protocol::decode_slices(base::Buffer::copy_from(slice.bytes.span())));
+      stalled_slices.push_back(
+          protocol::decode_slices(base::Buffer::copy_from(slice.bytes.span()))->front());
     } else {
       parts.front().push_back(slice);
     }
+  }
+  const size_t part_size =
+      (stalled_slices.size() + kMaxStalledPartCount - 1) / kMaxStalledPartCount;
+  for (size_t index = 0; index < stalled_slices.size(); ++index) {
+    if (index % part_size == 0) parts.emplace_back();
+    parts.back().push_back(std::move(stalled_slices[index]));
   }
   for (std::vector<protocol::Slice>& slices : parts) {
     staged_.add_stage(attempt_id, {std::make_shared<Stage>(std::move(slices)), added.segment});
   }
 }
 
-void ReplicaSet::prune_stages(protocol::AttemptId attempt_id) {
+void ReplicaSet::prune_stages(protocol::AttemptId attempt_id,
+                              std::optional<protocol::ShardId> required_shard) {
   const std::optional<protocol::LogIndex> commit_index = log_.find_commit_index(attempt_id);
   if (!commit_index && !log_.is_decided(attempt_id)) return;
   staged_.remove_stages(attempt_id, [&](const DurableStage& durable) {
     if (!commit_index) return true;
+    if (required_shard && !std::ranges::binary_search(durable.stage->shards, *required_shard))
+      return false;
     bool is_obsolete = true;
     for (const protocol::ShardId shard : durable.stage->shards) {
       Replica* const replica = find_replica(shard);
@@ -194,9 +207,10 @@ void ReplicaSet::prune_stages(protocol::AttemptId attempt_id) {
   });
 }
 
-void ReplicaSet::prune_all_stages() {
+void ReplicaSet::prune_all_stages(std::optional<protocol::ShardId> required_shard) {
   const auto& attempts = staged_.get_attempts();
-  for (auto entry = attempts.begin(); entry != attempts.end();) prune_stages((entry++)->first);
+  for (auto entry = attempts.begin(); entry != attempts.end();)
+    prune_stages((entry++)->first, required_shard);
 }
 
 void ReplicaSet::apply_batches() {

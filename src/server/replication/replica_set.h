@@ -94,9 +94,11 @@ class ReplicaSet {
   // True if it is stalled, or will be after its recovery.
   bool is_blocked(const Replica& replica) const;
   void add_stage_with_stalled_replicas(protocol::AttemptId attempt_id, const DurableStage& added);
-  // Drops the attempt's stages if it lost, or if the rows of their shards include it.
-  void prune_stages(protocol::AttemptId attempt_id);
-  void prune_all_stages();
+  // Drops the attempt's stages if it lost, or if the rows of their shards include it. With
+  // required_shard, a committed stage is examined only if it has a slice of that shard.
+  void prune_stages(protocol::AttemptId attempt_id,
+                    std::optional<protocol::ShardId> required_shard = {});
+  void prune_all_stages(std::optional<protocol::ShardId> required_shard = {});
   // Returns false if no replica can advance.
   bool start_rounds();
   // Removes the replicas that lack a slice of their next batch, and returns the others' shards.
