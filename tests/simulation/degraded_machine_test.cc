@@ -3,6 +3,7 @@
 
 #include "simulation/degraded_machine.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
@@ -241,6 +242,16 @@ INSTANTIATE_TEST_SUITE_P(
       return std::get<0>(test.param).name +
              std::string(std::get<1>(test.param) ? "WithCoordinator" : "");
     });
+
+// An expected failure: journal/bugs/moderate-loss-never-evicted.md.
+TEST_F(LoadedClusterTest, ModeratePacketLossDoesNotHoldTheFleet) {
+  const size_t index = find_active_index();
+  for (const std::string& name : {cluster.servers[index].name, cluster.coordinators[index].name}) {
+    cluster.store.loss_probabilities[name] = cluster.network.links[name].packet_loss = 0.02;
+  }
+  const double relative_rate = measure_throughput(60s).relative_rate;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(relative_rate, 0.88), "");
+}
 
 TEST_F(LoadedClusterTest, ASilentServerIsReplacedQuicklyAndItsReturnCostsLittle) {
   Host& server = cluster.servers[kPlainServerIndex];
