@@ -297,3 +297,29 @@ def test_embedding_trains_with_the_default_dtype_float16(tmp_path):
     finally:
         torch.set_default_dtype(torch.float32)
     assert model["rows"].lookup([0]) == 1
+
+
+def test_batched_gradients_of_all_parameters_do_not_raise(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def run_step():
+        scores = network(IDS).flatten()
+        torch.autograd.grad(scores, list(network.parameters()), torch.eye(len(IDS)),
+                            is_grads_batched=True, retain_graph=True)
+        scores.sum().backward()
+
+    assert train_network(network, tmp_path / "out", run_step)["rows"].lookup([0]) == 1
+
+
+def test_saved_gradients_load_as_plain_tensors(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def run_step():
+        network(IDS).sum().backward()
+        gradients = [parameter.grad for parameter in network.parameters()]
+        torch.save(gradients + copy.deepcopy(gradients), tmp_path / "gradients")
+
+    assert train_network(network, tmp_path / "out", run_step)["rows"].lookup([0]) == 1
+    gradient, copied_gradient = torch.load(tmp_path / "gradients", weights_only=True)
+    assert torch.equal(gradient, copied_gradient)
+    assert vars(gradient) == vars(copied_gradient) == {}

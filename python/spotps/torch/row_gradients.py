@@ -150,8 +150,9 @@ class RowGradients:
 
     def _add_pending_gradient(self, lookup_id: int, values: torch.Tensor) -> None:
         self._has_computed = True
-        gradient = LookupGradient(lookup_id,
-                                  values.detach().clone(memory_format=torch.contiguous_format))
+        with torch.no_grad():  # A tensor of is_grads_batched=True does not support detach().
+            gradient = LookupGradient(lookup_id,
+                                      values.clone(memory_format=torch.contiguous_format))
         with self._lock:
             self._pending_gradients.append(weakref.ref(gradient))
         engine: Any = torch.autograd.Variable._execution_engine
@@ -185,4 +186,7 @@ class RowGradients:
             # zero_grad() has no hook, and a threshold writes the same zeros.
             attributes = vars(self._placeholder.grad)
             attributes["zero_"] = ObservedZero(self._placeholder.grad, self._clear_selection)
-            self._cleanup.callback(attributes.pop, "zero_", None)
+            # torch.save stores a tensor's attributes, and torch.load refuses a function.
+            attributes["__getstate__"] = dict
+            for name in ("zero_", "__getstate__"):
+                self._cleanup.callback(attributes.pop, name, None)
