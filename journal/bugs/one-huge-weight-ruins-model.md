@@ -12,4 +12,4 @@ scale](heavy-tailed-weights-underfit.md), that row's loss outweighed the search'
 **Fix:** for the search and the mean label, a weight above the cap counts as at most 1/256 of the sample's capped weights. Training uses the true weights. The log-loss is 0.405 to 0.408 in 15 such cases.
 The gate then rejected some of these models, because its constant fitted that one row. Its margin now grows with the square of the heaviest row's excess share of the weight.
 
-**Cost:** the wider margin applies unless [the other rows reject the model](dominant-row-hides-ruined-model.md).
+**Cost:** as in 0.3.0, [the gate cannot reject a model](dominant-row-hides-ruined-model.md) on rows of which one has most of the weight.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <span>
 
 #include "models/model.h"
 
@@ -17,13 +16,11 @@ constexpr double kMinLogLikelihoodRatio = 6.9;
 // raise the standard error as much as the mean.
 constexpr double kMaxSquaredErrorStddev = 10;
 constexpr uint64_t kMinClickOnlyRowCount = 30;
-constexpr size_t kHeaviestRowCount = 32;
-constexpr uint64_t kMinNonDominantRowCount = 4 * kHeaviestRowCount;
 
 }  // namespace
 
-void LossSums::add_example(float prediction, float label, float weight,
-                           std::optional<float> initial_prediction) {
+void LossAccumulator::add_example(float prediction, float label, float weight,
+                                  std::optional<float> initial_prediction) {
   const bool is_squared_loss = models::get_model(kind_).has_real_labels();
   if (row_count_++ == 0 && is_squared_loss) label_offset_ = label;
   const double loss = models::get_model(kind_).compute_loss(prediction, label);
@@ -48,7 +45,7 @@ void LossSums::add_example(float prediction, float label, float weight,
   }
 }
 
-void LossSums::end_cluster(double unsampled_share) {
+void LossAccumulator::end_cluster(double unsampled_share) {
   for (int row = 0; row < kTermCount; ++row) {
     for (int column = 0; column < kTermCount; ++column) {
       cluster_moments_[row][column] +=
@@ -60,7 +57,7 @@ void LossSums::end_cluster(double unsampled_share) {
 
 // Returns the variance of the weighted clicks over the variance that unweighted rows of the same
 // total weight would have. The weighted loss sum divided by it is a log-likelihood.
-double LossSums::compute_click_dispersion() const {
+double LossAccumulator::compute_click_dispersion() const {
   const double mean = label_sum_ / weight_sum_;
   const double squared_weight_sum = moments_[0][0];
   if (mean <= 0 || mean >= 1) return squared_weight_sum / weight_sum_;
@@ -70,7 +67,7 @@ double LossSums::compute_click_dispersion() const {
          weight_sum_;
 }
 
-LossComparison LossSums::compare_with_initial_model(double lost_share) const {
+LossComparison LossAccumulator::compare_with_initial_model(double lost_share) const {
   if (weight_sum_ == 0) return {.row_count = row_count_};
   const bool is_squared_loss = models::get_model(kind_).has_real_labels();
   const double mean = label_sum_ / weight_sum_;
@@ -123,51 +120,6 @@ LossComparison LossSums::compare_with_initial_model(double lost_share) const {
       is_squared_loss ? squared_label_sum_ == 0 : mean == 1 && row_count_ < kMinClickOnlyRowCount;
   if (is_inconclusive) margin = INFINITY;
   return {row_count_, loss, baseline_loss, margin};
-}
-
-void LossAccumulator::add_example(float prediction, float label, float weight,
-                                  std::optional<float> initial_prediction) {
-  all_rows_.add_example(prediction, label, weight, initial_prediction);
-  if (weight == 0) return;
-  Row row = {prediction, label, weight};
-  if (heaviest_rows_.size() < kHeaviestRowCount || weight > heaviest_rows_.front().weight) {
-    heaviest_rows_.insert(std::ranges::upper_bound(heaviest_rows_, weight, {}, &Row::weight), row);
-    if (heaviest_rows_.size() <= kHeaviestRowCount) return;
-    row = heaviest_rows_.front();
-    heaviest_rows_.erase(heaviest_rows_.begin());
-  }
-  lighter_rows_.add_example(row.prediction, row.label, row.weight);
-}
-
-void LossAccumulator::end_cluster(double unsampled_share) {
-  all_rows_.end_cluster(unsampled_share);
-  lighter_rows_.end_cluster(unsampled_share);
-}
-
-// A row is dominant if it adds more variance than all of lighter_rows_. If the other rows alone
-// reject the model, their margin applies. Their constant must win on the dominant rows too, because
-// weights that depend on the label make the other rows a biased sample.
-LossComparison LossAccumulator::compare_with_constant() const {
-  LossComparison comparison = all_rows_.compare_with_constant();
-  const auto first_dominant_row = std::ranges::upper_bound(
-      heaviest_rows_, std::sqrt(lighter_rows_.get_squared_weight_sum()), {}, &Row::weight);
-  LossSums other_rows = lighter_rows_;
-  for (const Row& row : std::span(heaviest_rows_.begin(), first_dominant_row)) {
-    other_rows.add_example(row.prediction, row.label, row.weight);
-  }
-  const LossComparison other_comparison = other_rows.compare_with_constant();
-  if (other_comparison.row_count < kMinNonDominantRowCount ||
-      !other_comparison.is_significantly_worse()) {
-    return comparison;
-  }
-  const models::Model& model = models::get_model(kind_);
-  double excess_loss_sum = 0;
-  for (const Row& row : std::span(first_dominant_row, heaviest_rows_.end())) {
-    excess_loss_sum += row.weight * (model.compute_loss(row.prediction, row.label) -
-                                     model.compute_loss(other_rows.get_mean_label(), row.label));
-  }
-  if (excess_loss_sum > 0) comparison.margin = std::min(comparison.margin, other_comparison.margin);
-  return comparison;
 }
 
 LossComparison compare_mean_log_losses(uint64_t row_count, double loss, double constant_loss) {

@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "models/workload.pb.h"
 
@@ -20,9 +19,9 @@ struct LossComparison {
 };
 
 // Makes a paired comparison in one pass and in constant memory. See journal/quality-gate.md.
-class LossSums {
+class LossAccumulator {
  public:
-  explicit LossSums(pb::ModelKind kind) : kind_(kind) {}
+  explicit LossAccumulator(pb::ModelKind kind) : kind_(kind) {}
 
   // initial_prediction is that of the warm-start model, for every example or for none.
   void add_example(float prediction, float label, float weight,
@@ -37,9 +36,6 @@ class LossSums {
 
   // The baseline has lost lost_share of the warm-start model's gain over the best constant.
   LossComparison compare_with_initial_model(double lost_share) const;
-
-  double get_mean_label() const { return label_offset_ + label_sum_ / weight_sum_; }
-  double get_squared_weight_sum() const { return moments_[0][0]; }
 
  private:
   double compute_click_dispersion() const;
@@ -60,34 +56,6 @@ class LossSums {
   // The same for the sums of that vector over each cluster.
   double cluster_moments_[kTermCount][kTermCount] = {};
   double cluster_terms_[kTermCount] = {};
-};
-
-// As LossSums, but the noise of a few rows with huge weights does not excuse a model that is worse
-// than one constant both on those rows and on the others.
-class LossAccumulator {
- public:
-  explicit LossAccumulator(pb::ModelKind kind)
-      : kind_(kind), all_rows_(kind), lighter_rows_(kind) {}
-
-  void add_example(float prediction, float label, float weight,
-                   std::optional<float> initial_prediction = std::nullopt);
-  void end_cluster(double unsampled_share);
-  LossComparison compare_with_constant() const;
-  LossComparison compare_with_initial_model(double lost_share) const {
-    return all_rows_.compare_with_initial_model(lost_share);
-  }
-
- private:
-  struct Row {
-    float prediction;
-    float label;
-    float weight;
-  };
-
-  pb::ModelKind kind_;
-  LossSums all_rows_;
-  std::vector<Row> heaviest_rows_;  // In ascending order of weight.
-  LossSums lighter_rows_;           // All rows but heaviest_rows_.
 };
 
 // Compares log-losses that are known only as means, with a conservative margin.

@@ -123,20 +123,6 @@ TEST(LossComparisonTest, HeavyTailedWeightsRarelyRejectTheTrueMean) {
   }
 }
 
-TEST(LossComparisonTest, ADominantRowDoesNotDecideTheComparison) {
-  for (const pb::ModelKind kind : {pb::MODEL_LR, pb::MODEL_MF}) {
-    for (const int dominant_row : {0, 501, 999}) {
-      for (const float error : {0.1F, 0.9F}) {
-        LossAccumulator losses(kind);
-        for (int row = 0; row < 1000; ++row) {
-          losses.add_example(std::abs(row % 2 - error), row % 2, row == dominant_row ? 1e9F : 1);
-        }
-        EXPECT_EQ(losses.compare_with_constant().is_significantly_worse(), error > 0.5F);
-      }
-    }
-  }
-}
-
 TEST(LossComparisonTest, AFewHeavyClicksRarelyRejectTheTrueMean) {
   const double rate = measure_rejection_rate(
       pb::MODEL_LR, 2000, [](std::mt19937_64& generator, LossAccumulator& losses) {
