@@ -972,3 +972,31 @@ def test_suspended_submitter_reports_the_takeover_of_its_job(cluster, tmp_path):
     assert not (tmp_path / "out" / "model").exists()
     cluster.run_job(*arguments, tmp_path / "out").wait_for_success()
     assert read_key_counts(tmp_path / "other") == read_key_counts(tmp_path / "out") == {0: 10}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/deleted-and-appended-validation-passes-gate.md")
+def test_appended_validation_file_does_not_hide_a_deleted_one(cluster, tmp_path):
+    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
+    (tmp_path / "hour-1").write_bytes(b"0 1:1\n1 2:1\n" * 700)
+    (tmp_path / "hour-2").write_bytes(b"1 1:1\n0 2:1\n" * 100)
+    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "hour-*",
+                 "--output", tmp_path / "out"]
+    cluster.seal_job(*arguments)
+    (tmp_path / "hour-1").unlink()
+    with (tmp_path / "hour-2").open("ab") as file:
+        file.write(b"1 1:1\n")
+    assert cluster.run_submitter(*arguments).wait_for_exit() == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/empty-validation-file-hides-copy.md")
+def test_validation_file_without_rows_does_not_hide_the_copy(cluster, tmp_path):
+    for name, repeat_count in [("input", 1000), ("hour-1", 700), ("hour-2", 0)]:
+        (tmp_path / name).write_text("label,site\n" + "1,a\n0,b\n" * repeat_count)
+    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "hour-*",
+                 "--output", tmp_path / "out"]
+    cluster.seal_job(*arguments)
+    (tmp_path / "hour-1").unlink()
+    submitter = cluster.run_submitter(*arguments)
+    assert submitter.wait_for_exit() == 0, submitter.read_log()
