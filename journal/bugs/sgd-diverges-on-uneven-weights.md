@@ -9,6 +9,6 @@
 With the weight 20 in 5% of 50,000 rows, a warm start of a model of 0.3.0 was published with a log-loss of 0.658, against 0.3.0's 0.455. A given rate gave 0.580 instead of 0.464,
 and `mf` paused. [The cap on the weights](heavy-tailed-weights-underfit.md) had lowered their scale tenfold, and a step of SGD is inversely proportional to it. No release had this bug.
 
-**Fix:** with `sgd`, given or inherited, the scale and the search use the true weights, as in 0.3.0.
+**Fix:** with `sgd`, given or inherited, the scale and the search use the training rows' true weights, as in 0.3.0.
 
 **Cost:** as in 0.3.0, a few huge weights slow all other rows of such a job.

@@ -135,13 +135,17 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   }
   ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
+  std::vector<float> weights = limit_weight_shares(sample);
   if (options.optimizer == "sgd") {
     // No accumulator shortens the step of a heavy row, so the scale and the search must count it.
     workload.mutable_training()->set_weight_scale(measure_uncapped_weight_scale(sample));
     workload.mutable_training()->clear_uncapped_scale_ratio();
-  } else {
-    sample.examples.weights = limit_weight_shares(sample);
+    // Validation rows take no step, so their limit stays.
+    if (!weights.empty()) {
+      std::copy_n(sample.examples.weights.begin(), sample.input_row_count, weights.begin());
+    }
   }
+  sample.examples.weights = std::move(weights);
   plan_small_values(options, sample, workload);
   std::vector<float> key_scales;
   models::normalize_examples(workload.training(), sample.examples, key_scales);
