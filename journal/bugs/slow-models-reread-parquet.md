@@ -8,4 +8,15 @@
 - **Known issue:** A slow model downloads remote Parquet several times over if it has fewer row groups than workers.
 
 A slow model's split is cut into parts for several workers, and each fetches the whole row group: 6.7 times the
-file in the test. Every row is still applied once. Reducing that is a matter of speed, and was not tried.
+file in the test. Every row is still applied once.
+
+The test's file has 1.87 MB, of which a worker fetches 1.43 MB in one request to decode its first rows. A compressed page and its dictionary
+decode only whole, and a worker has no port on which to pass them to another. So a single read needs a single worker for each row group:
+
+| The test's job, one run each | Bytes read, relative to the file | Time |
+|---|---|---|
+| Six workers | 6.1 | 4.3 s |
+| One worker, as if the split were not cut | 1.0 | 20.1 s |
+| Six workers, row groups of 4,000 rows | 1.8 | 4.1 s |
+
+Leaving the other workers idle is worse than the repeated reads, so the parts stay.

@@ -5,7 +5,7 @@
 - **Area:** Reassignment
 - **Found by:** the tester of the last fixes
 - **Test:** `tests/cluster/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail for small files); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
-- **Known issue:** If the workers share a link of about 6 MB/s and read several compressed files in time order, commits can stop for about 20 s with files below 32 MiB, and files that are each one long zstd frame can take four times as long as in 0.3.0.
+- **Known issue:** If the workers share a link of about 6 MB/s and read several compressed files in time order, commits can stop for about 20 s with files below 32 MiB, and files that are each one long zstd frame can take over twice as long as in 0.3.0.
 
 Three workers read eight gzip files of 41 MB. Commits stopped for 15 and 26 s after a kill, and for 26 and 30 s without one, as in 0.3.0. With one file they stop for 2 s.
 
@@ -26,10 +26,10 @@ Each figure is one run, without a fault and with a kill. Runs were stopped after
 
 A single file's reader with 2 MB/s is replaced within about 2 s of the arrival of faster workers, before and after the fix.
 
-**Still open,** as measured without the rule for overtaken fetches:
+**Still open:**
 
-- A file below 32 MiB is not paced, so all requests end late and together, and shorter runs cannot help. With twelve files of 24 MB, the first commit took 38 s, and commits later stopped for 18 s.
-- Eight zstd frames of 42 MB reached 31% and 35% in 110 s, with at most 8 s between commits. 0.3.0 took 84 s, of which 52 s had no commit.
-  An earlier form of that rule reached 50%, with 18 s between commits. The probable cause is that standbys and further readers each download a frame from its start.
+- A file below 32 MiB is not paced, so all requests end late and together, and shorter runs cannot help. With twelve files of 24 MB, the first commit took 31 s, and commits later stopped for 22 s.
+- Eight zstd frames of 42 MB reach 55% in 110 s, with at most 7.4 s between commits; before this fix they reached 31% and 35%. 0.3.0 took 84 s, of which the first 52 s had no commit.
+  The probable cause is that standbys and further readers each download a frame from its start.
 
 **Cost:** more commits on a slow link, and for about 10 s after an outage of the store. Moves on a slow shared link still count as reassignments.
