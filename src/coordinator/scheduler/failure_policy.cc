@@ -129,12 +129,37 @@ void FailurePolicy::record_failure(WorkerState& worker, const pb::WorkerReport::
   if (failures.is_excluded) return;
 
   UnitHistory& history = units_[task->units.begin];
+  history.has_failed_attempt |= failure.attempt_id() != 0;
+  if (std::exchange(history.has_recovered, false) && !history.has_failed_attempt)
+    reset_failures(history);
   // The failure of a run may be that of any of its units.
   if (task->units.size() == 1) history.failed_workers.push_back(worker.failures);
   history.last_failure = description;
   // Without backoff, a unit passes quickly over any number of misconfigured new workers.
   if (!is_first_result) record_fault(history, now);
   record_unit_failure(*task, failure.kind(), history, now);
+}
+
+// The other failed reads may not be retried for long, so they count as recovered until they fail
+// again. The counts stay until then, because those of an earlier term may be of attempts.
+void FailurePolicy::record_prepared_units(protocol::UnitRange units) {
+  const auto is_failing_read = [](const auto& entry) {
+    const UnitHistory& history = entry.second;
+    return history.failure_count > 0 && history.reproducible_failure_count == 0 &&
+           !history.has_failed_attempt && !history.has_recovered;
+  };
+  if (units.empty() || std::none_of(units_.lower_bound(units.begin), units_.lower_bound(units.end),
+                                    is_failing_read)) {
+    return;
+  }
+  for (auto& entry : units_) entry.second.has_recovered |= is_failing_read(entry);
+}
+
+void FailurePolicy::reset_failures(UnitHistory& history) {
+  --failing_unit_count_;
+  history.fault_count = history.loss_count;
+  history.failure_count = history.isolated_failure_count = 0;
+  history.failing_time = {};
 }
 
 void FailurePolicy::record_unit_failure(const UnitTask& task, pb::FailureKind kind,
@@ -271,8 +296,9 @@ void FailurePolicy::fill_checkpoint(pb::SchedulerCheckpoint& checkpoint) const {
 
 std::string FailurePolicy::describe_retries() const {
   for (const auto& [unit, history] : units_) {
-    if (history.fault_count < kConfirmationCount) continue;
-    if (history.failure_count == 0) {
+    if ((history.has_recovered ? history.loss_count : history.fault_count) < kConfirmationCount)
+      continue;
+    if (history.failure_count == 0 || history.has_recovered) {
       return fmt::format("retrying {}, which has lost its worker {} times", describe_unit(unit),
                          history.loss_count);
     }

@@ -55,6 +55,8 @@ class FailurePolicy {
   // task is unset if its units have been committed elsewhere.
   void record_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure,
                       const std::optional<UnitTask>& task, base::TimePoint now);
+  // A worker has read the units, which ends the outage that their failed reads belong to.
+  void record_prepared_units(protocol::UnitRange units);
   void record_commit(WorkerState& worker, const AttemptState& attempt, base::TimePoint now);
 
   // tasks are all those of one unit, the oldest first. typical_time is their usual time, if that is
@@ -103,6 +105,8 @@ class FailurePolicy {
     base::TimePoint last_failed_at;
     base::Duration failing_time{0};
     std::string last_failure;
+    bool has_failed_attempt = false;  // In this term. The other failures are those of reads.
+    bool has_recovered = false;       // Only reads have failed, and their outage has ended.
 
     // This group omits workers that may be the cause of their own departure.
     uint32_t loss_count = 0;
@@ -110,6 +114,7 @@ class FailurePolicy {
     double lost_attempt_seconds = 0;        // After the first loss.
   };
 
+  void reset_failures(UnitHistory& history);
   void record_unit_failure(const UnitTask& task, pb::FailureKind kind, UnitHistory& history,
                            base::TimePoint now);
   void record_crash(WorkerState& worker, base::TimePoint now);

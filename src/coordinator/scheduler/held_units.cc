@@ -61,6 +61,9 @@ void Scheduler::update_held_units(WorkerState& worker, const pb::WorkerReport& r
   }
   add_ranges(input.ready_run_bounds(), valid_units, worker.ready_runs);
   update_reads(worker, input);
+  const auto& bounds = input.prepared_bounds();
+  for (int index = 0; index + 1 < bounds.size(); index += 2)
+    failure_policy_.record_prepared_units({bounds[index], bounds[index + 1]});
 
   protocol::RangeSet held_units = worker.unprepared_units;
   add_ranges(input.prepared_bounds(), valid_units, held_units);

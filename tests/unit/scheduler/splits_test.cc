@@ -435,6 +435,67 @@ TEST(SplitsTest, SuspectBeyondTheWindowDoesNotBlockAnEarlierOne) {
   EXPECT_TRUE(fleet.is_complete());
 }
 
+// Each worker reads a split of one unit. The units take 15 s, and run one after another.
+class StoreOutagesTest : public ::testing::Test {
+ protected:
+  static constexpr int kWorkerCount = 8;
+
+  static FleetOptions make_options() {
+    FleetOptions options{.worker_count = kWorkerCount,
+                         .partition_count = 1,
+                         .clock_count = kWorkerCount,
+                         .staleness_bound = 0,
+                         .get_unit_time = [](protocol::UnitId) { return 15s; },
+                         .uses_cpu = false};
+    options.scheduling.set_prepares_runs(true);
+    options.scheduling.mutable_split_unit_counts()->Resize(kWorkerCount, 1);
+    return options;
+  }
+
+  // Replaces the workers, so that none has prefetched input, and then fails all reads for duration.
+  void run_outage(base::Duration duration) {
+    for (int count = 0; count < kWorkerCount; ++count)
+      fleet_.kill_worker(fleet_.choose_live_worker());
+    for (int count = 0; count < kWorkerCount; ++count)
+      fleet_.add_worker().fails_read = [this](UnitRange) { return is_store_down_; };
+    is_store_down_ = true;
+    fleet_.run_for(duration);
+    is_store_down_ = false;
+  }
+
+  FleetSimulation fleet_{make_options()};
+  bool is_store_down_ = false;
+};
+
+TEST_F(StoreOutagesTest, SuccessfulReadEndsTheReportOfRetries) {
+  run_outage(80s);
+  EXPECT_THAT(fleet_.get_status().wait_reason(), HasSubstr("retrying"));
+  fleet_.run_for(20s);
+  EXPECT_GT(fleet_.get_status().committed_unit_count(), 0);
+  EXPECT_THAT(fleet_.get_status().wait_reason(), testing::Not(HasSubstr("retrying")));
+}
+
+TEST_F(StoreOutagesTest, OutageAlsoEndsForSplitsThatAreNotYetReadAgain) {
+  run_outage(80s);
+  for (int count = 1; count < kWorkerCount; ++count)
+    fleet_.kill_worker(fleet_.choose_live_worker());
+  fleet_.run_for(20s);
+  EXPECT_THAT(fleet_.get_status().wait_reason(), testing::Not(HasSubstr("retrying")));
+  for (int count = 1; count < kWorkerCount; ++count) fleet_.add_worker();
+  run_outage(80s);
+  EXPECT_EQ(fleet_.get_failure_reason(), std::nullopt);
+}
+
+TEST_F(StoreOutagesTest, SuccessfulReadRestartsTheOutageTimeout) {
+  for (int count = 0; count < 3; ++count) {
+    run_outage(80s);
+    fleet_.run_for(20s);
+    ASSERT_EQ(fleet_.get_failure_reason(), std::nullopt) << count;
+  }
+  run_outage(140s);
+  EXPECT_THAT(fleet_.get_failure_reason().value_or(""), HasSubstr("still fails after"));
+}
+
 TEST(SplitsTest, WorkersThatCannotReadAreExcluded) {
   FleetSimulation fleet(make_split_options(8, 100));
   for (size_t index = 2; index < 8; ++index) {
