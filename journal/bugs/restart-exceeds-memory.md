@@ -23,3 +23,4 @@ The conversion of 0.1.0 and 0.2.0 files had [the same mistake](upgrade-conversio
 
 **Cost:** one thread reads the WAL instead of four, after the checkpoints instead of beside them; applying now overlaps
 with reading. With 450 MiB of WAL on each of three servers, commits resumed 1.3 s after a kill.
+On a loaded machine a restart takes [about 1.4 times as long](interrupted-replay-starts-again.md) as in 0.3.0.

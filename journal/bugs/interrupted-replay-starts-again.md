@@ -1,0 +1,35 @@
+# Nothing commits while all servers are killed more often than they can replay their WAL
+
+- **Status:** open
+- **Severity:** 2
+- **Area:** Servers
+- **Found by:** `large_updates` of `tools/check-history`
+- **Test:** `tests/cluster/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate` (expected to fail)
+- **Known issue:** If all servers keep being killed before they have replayed their WAL, nothing commits until the kills end. A restart with a large WAL takes about 1.4 times as long as in 0.3.0; a lower `--checkpoint-interval-ms` shortens the WAL.
+
+The scenario kills all four servers every 4.1 s. At 6a26d0f6, three concurrent clusters on 5 cores of an overloaded machine all missed its limit of 10 s:
+after the resume, the clock stood still for as long as the kills lasted, up to 105 s. Alone on 9 shared cores, two bounds passed and one stalled for 10.1 s,
+also at the resume.
+
+**Cause:** a replica serves no pull and writes no checkpoint until the whole WAL is replayed, so a kill discards the replay's work. In the test, six restarts
+that each read half of a WAL of 121 MiB neither shortened it nor led to a commit, in 0.3.0 too. Every complete recovery ends with checkpoints, so in
+the scenario's first 53 s no WAL exceeded 153 MiB. But a slow job outlasts the first 105 s of faults. Its WAL then grows until a regular checkpoint, after
+60 s or at least 512 MiB, and the kills begin again with the resume.
+
+[The replay within bounded memory](restart-exceeds-memory.md), which reads one chunk at a time, has made this likelier. These are the seconds from the kill
+of four servers to the fourth commit, with 434 MiB of synthetic WAL each. The pairs of runs alternated on one machine with a varying load.
+
+| Release | Seconds | Peak memory of a server |
+|---|---|---|
+| 0.3.0 | 1.7, 3.6, 2.6, 3.0, 2.6, 1.7, 1.8 | 516 to 537 MiB |
+| 0.4.0 | 2.9, 8.5, 3.8, 3.5, 2.5, 2.2, 1.7 | 90 to 102 MiB |
+
+The earlier replay was not restored: with it, a server that had run within its memory could never restart.
+
+In both releases the kills also move replicas, sometimes because the coordinator notices one loss before the others. With three clusters on 5 cores, each had
+all 48 shards on two servers at some time in the first 53 s, which doubles the work of their recovery.
+
+**Failed attempt:** the replay syncs a segment again for each chunk. Without any such sync it took 2.7 and 2.3 s, against 2.2 and 1.7 s.
+
+**Left to try:** checkpoints during the replay, with the release of the segments that they cover; reading a few chunks ahead. Kills that are more frequent than
+the loading of the checkpoints would still stop a job.
