@@ -10,7 +10,7 @@
 1,261 of 5,000 predictions were wrong, because `1:3` was read as the feature 1. [The detection](predict-libsvm-weights.md) ran only for a model with weights.
 
 **Fix:** if training would detect weights, and in a tenth of the rows the first index recurs or is -1, they are weights. If only an index that the model lacks suggests
-them, the file is refused with both readings.
+them, the file is refused with both readings, as it is if [only a repetition](frequent-repeated-index-drops-first-features.md) does.
 
 **Open:** without such evidence, the rows have the bytes of unlabeled rows that 0.3.0 scores correctly, so they are neither refused nor read otherwise.
 No fix is possible: for a model with the features 1 and 2, `1:3 2:1` is both a legal unlabeled row and a click of weight 3, and the two need different predictions.

@@ -93,3 +93,10 @@ def test_repeated_index_does_not_turn_first_features_into_labels(tmp_path):
                    write_rows(tmp_path / "score.svm", [label + row for row in rows])).stdout.split()
         for label in ("", "0 "))
     assert actual == expected
+
+
+def test_frequently_repeated_first_index_is_ambiguous(tmp_path):
+    model = train_on_text(tmp_path, "1 0:2 2:1\n0 1:2 2:1\n0 1:1 1:1 3:1\n" * 300)
+    path = write_rows(tmp_path / "score.svm", ["1:1 1:1 3:1", "0:2 2:1", "1:2 2:1"] * 20)
+    result = run_spotps("predict", "--model", model, "--data", path, check=False)
+    assert result.stdout == "" and "may be LABEL:WEIGHT" in result.stderr

@@ -66,15 +66,19 @@ bool detect_label_weights(const std::vector<Tokens>& rows, const pb::InputSchema
          (absl::c_all_of(rows, is_weighted) && vary_in_label_and_weight(rows));
 }
 
+bool repeats_first_index(const Tokens& tokens) {
+  return absl::c_any_of(std::span(tokens).subspan(1), [&](std::string_view token) {
+    return get_head(token) == get_head(tokens[0]);
+  });
+}
+
 // Whether the row's first token is no feature. As an index, the label -1 is the intercept's key.
 bool starts_with_label(const Tokens& tokens, const pb::WeightDetection& detection) {
-  const std::string_view head = get_head(tokens[0]);
-  const std::optional<uint64_t> index = parse_feature_index(head);
+  const std::optional<uint64_t> index = parse_feature_index(get_head(tokens[0]));
   return !has_colon(tokens[0]) || !index ||
          (*index == UINT64_MAX && absl::c_linear_search(detection.absent_indexes(), *index)) ||
-         absl::c_any_of(std::span(tokens).subspan(1), [&](std::string_view token) {
-           return get_head(token) == head || absl::c_count(token, ':') > 1;
-         });
+         absl::c_any_of(std::span(tokens).subspan(1),
+                        [](std::string_view token) { return absl::c_count(token, ':') > 1; });
 }
 
 // Whether too many rows start with an index that the model lacks for it to be a new feature. If all
@@ -118,10 +122,15 @@ Result<bool> detect_unexpected_weights(const std::vector<Tokens>& rows,
   constexpr double kMinRowShare = 0.1;  // A few rows may repeat their first feature.
   const auto has_label = [&](const Tokens& tokens) { return starts_with_label(tokens, detection); };
   if (absl::c_count_if(rows, has_label) >= kMinRowShare * rows.size()) return true;
+  const bool has_index_0 = !absl::c_linear_search(detection.absent_indexes(), 0U);
+  const bool has_index_1 = !absl::c_linear_search(detection.absent_indexes(), 1U);
+  if (absl::c_count_if(rows, repeats_first_index) >= kMinRowShare * rows.size()) {
+    // A row may repeat a feature, and the model has every index that starts a row.
+    if (has_index_0 && has_index_1) return make_ambiguous_weight_error(rows[0][0]);
+    return true;
+  }
   // If the model lacks both indexes, both readings give the same predictions.
-  const bool has_label_index = !absl::c_linear_search(detection.absent_indexes(), 0U) ||
-                               !absl::c_linear_search(detection.absent_indexes(), 1U);
-  if (!has_label_index || !start_with_absent_indexes(rows, detection)) return false;
+  if (!(has_index_0 || has_index_1) || !start_with_absent_indexes(rows, detection)) return false;
   return make_ambiguous_weight_error(rows[0][0]);
 }
 
@@ -136,7 +145,7 @@ Result<bool> detect_ignored_weights(const std::vector<Tokens>& rows,
   };
   if (!absl::c_all_of(rows, may_have_label)) return false;
   if (start_with_absent_indexes(rows, detection) || absl::c_any_of(rows, [&](const Tokens& tokens) {
-        return starts_with_label(tokens, detection);
+        return starts_with_label(tokens, detection) || repeats_first_index(tokens);
       })) {
     return true;
   }
