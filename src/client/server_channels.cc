@@ -143,7 +143,8 @@ std::vector<protocol::ServerId> ServerChannels::list_late_servers() const {
   std::vector<protocol::ServerId> server_ids;
   for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
     const base::Duration wait = waits[server_id];
-    const bool is_late = wait >= threshold && !is_delayed_by_lookup(server_id, wait);
+    const bool is_late = wait >= threshold && !is_delayed_by_lookup(server_id, wait) &&
+                         !is_delayed_by_own_link(server_id, wait);
     if (is_late || channels_[server_id].next_probe_time) server_ids.push_back(server_id);
   }
   return server_ids;
@@ -204,9 +205,9 @@ void ServerChannels::check_timeouts() {
   }
   std::vector<RequestId> expired_requests;
   for (const auto& [request_id, pending] : requests_) {
-    if (clock_.now() - pending.start_time >= compute_timeout(pending.request)) {
-      expired_requests.push_back(request_id);
-    }
+    const base::Duration age = clock_.now() - pending.start_time;
+    if (age >= rpc::kNodeTimeout) update_transfer_time(pending.request.server_id);
+    if (age >= compute_timeout(pending.request)) expired_requests.push_back(request_id);
   }
   for (const RequestId request_id : expired_requests) expire_request(request_id);
   probe_silent_servers();
@@ -240,6 +241,19 @@ bool ServerChannels::is_delayed_by_lookup(protocol::ServerId server_id, base::Du
   return wait < kConnectionTimeout && (has_recent_lookup || is_resolving(server_id));
 }
 
+// If every server's transfer has been slow during the wait, this machine's link is the bottleneck.
+bool ServerChannels::is_delayed_by_own_link(protocol::ServerId server_id,
+                                            base::Duration wait) const {
+  return has_transferred(channels_[server_id], kConnectionTimeout) &&
+         std::ranges::all_of(channels_, [&](const Channel& channel) {
+           return !channel.has_replicas || has_transferred(channel, wait);
+         });
+}
+
+bool ServerChannels::has_transferred(const Channel& channel, base::Duration interval) const {
+  return channel.transfer_time && clock_.now() - *channel.transfer_time < interval;
+}
+
 void ServerChannels::transmit_request(Request& request) {
   Channel& channel = channels_[request.server_id];
   if (channel.connection == 0) {
@@ -254,6 +268,7 @@ void ServerChannels::transmit_request(Request& request) {
 
 void ServerChannels::disconnect_server(protocol::ServerId server_id) {
   const net::ConnectionId connection = std::exchange(channels_[server_id].connection, 0);
+  channels_[server_id].transfer_time = std::nullopt;
   if (server_ids_.erase(connection) != 0) transport_.close(connection);
 }
 
@@ -292,16 +307,29 @@ std::vector<RequestId> ServerChannels::list_requests(protocol::ServerId server_i
   return request_ids;
 }
 
+void ServerChannels::update_transfer_time(protocol::ServerId server_id) {
+  if (channels_[server_id].connection == 0) return;
+  transport_.run_if_transferring(
+      channels_[server_id].connection, rpc::kNodeTimeout,
+      [this, server_id] { channels_[server_id].transfer_time = clock_.now(); });
+}
+
 void ServerChannels::expire_request(RequestId request_id) {
   const auto entry = requests_.find(request_id);
   if (entry == requests_.end()) return;
   const protocol::ServerId server_id = entry->second.request.server_id;
   Channel& channel = channels_[server_id];
   const base::TimePoint now = clock_.now();
+  const Request& request = entry->second.request;
+  // On a congested link, TCP's backoff interrupts a transfer for seconds.
+  const bool is_transferring =
+      has_transferred(channel, std::max(compute_timeout(request), kConnectionTimeout));
+  // The first retry of a pull may find a faster replica. Further ones would only share the link.
+  if (is_transferring && request.retry_count > 0) return;
   channel.failure_time = now;
   const base::TimePoint silence_start =
       std::max(channel.waiting_since.value_or(now), channel.connect_time);
-  if (channel.connection != 0 && now - silence_start >= kConnectionTimeout) {
+  if (channel.connection != 0 && !is_transferring && now - silence_start >= kConnectionTimeout) {
     return fail_connection(server_id, "no reply");
   }
   finish_request(request_id, make_retryable_error());

@@ -88,6 +88,8 @@ class ServerChannels {
     std::optional<base::TimePoint> waiting_since;
     // The last time at which the connection waited for the lookup of the server's name.
     std::optional<base::TimePoint> lookup_time;
+    // The last time at which the connection was found to advance within a frame.
+    std::optional<base::TimePoint> transfer_time;
     // Set for a server without replicas until it answers.
     std::optional<base::TimePoint> next_probe_time;
     // Of the last acknowledged stage.
@@ -105,12 +107,15 @@ class ServerChannels {
 
   bool is_resolving(protocol::ServerId server_id) const;
   bool is_delayed_by_lookup(protocol::ServerId server_id, base::Duration wait) const;
+  bool is_delayed_by_own_link(protocol::ServerId server_id, base::Duration wait) const;
+  bool has_transferred(const Channel& channel, base::Duration interval) const;
   void transmit_request(Request& request);
   void disconnect_server(protocol::ServerId server_id);
   void fail_connection(protocol::ServerId server_id, const std::string& reason);
   void finish_request(RequestId request_id, const Status& status, const pb::Message& reply = {},
                       base::Buffer payload = {});
   std::vector<RequestId> list_requests(protocol::ServerId server_id) const;
+  void update_transfer_time(protocol::ServerId server_id);
   void expire_request(RequestId request_id);
   void probe_silent_servers();
   void probe_spare_servers();

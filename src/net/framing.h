@@ -30,6 +30,8 @@ class FrameDecoder {
   // After an error the stream is unusable.
   Status consume(size_t byte_count, const std::function<void(Frame)>& handle_frame);
 
+  bool has_incomplete_frame() const { return !body_.empty(); }
+
  private:
   static constexpr size_t kInputCapacity = 4096;
 

@@ -1,6 +1,7 @@
 #include "net/tcp_connection.h"
 
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -44,6 +45,11 @@ void drop_bytes(std::deque<base::Buffer>& queue, size_t byte_count) {
     byte_count -= first.size();
     queue.pop_front();
   }
+}
+
+bool read_tcp_info(int descriptor, tcp_info& info) {
+  socklen_t info_size = sizeof(info);
+  return ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0;
 }
 
 }  // namespace
@@ -388,14 +394,26 @@ void TcpConnection::set_timeout(base::Duration timeout, const char* expected_eve
 
 void TcpConnection::abort_if_unacknowledged(base::Duration timeout) {
   tcp_info info{};
-  socklen_t info_size = sizeof(info);
-  if (!is_established_ ||
-      ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0 ||
-      info.tcpi_unacked == 0 || std::chrono::milliseconds(info.tcpi_last_ack_recv) < timeout) {
+  if (!is_established_ || !read_tcp_info(socket_.native_handle(), info) || info.tcpi_unacked == 0 ||
+      std::chrono::milliseconds(info.tcpi_last_ack_recv) < timeout) {
     return;
   }
   abort_with_peer(make_error(ErrorCode::kDeadlineExceeded, "no TCP acknowledgement within {} s",
                              base::to_seconds(timeout)));
+}
+
+bool TcpConnection::is_transferring(base::Duration interval) {
+  tcp_info info{};
+  if (!is_established_ || !read_tcp_info(socket_.native_handle(), info)) return false;
+  const auto is_recent = [&](uint32_t age_ms) {
+    return std::chrono::milliseconds(age_ms) < interval;
+  };
+  if (decoder_.has_incomplete_frame() && is_recent(info.tcpi_last_data_recv)) return true;
+  // A paused peer acknowledges only window probes, and a lost one no retransmission.
+  int unacknowledged_bytes = 0;
+  return ::ioctl(socket_.native_handle(), TIOCOUTQ, &unacknowledged_bytes) == 0 &&
+         unacknowledged_bytes > 0 && is_recent(info.tcpi_last_data_sent) &&
+         is_recent(info.tcpi_last_ack_recv);
 }
 
 void TcpConnection::abort_on_error(asio::error_code error) {

@@ -74,6 +74,9 @@ class TcpConnection final : public HandshakeQueue::Handshake,
   // See Transport::abort_if_unacknowledged.
   void abort_if_unacknowledged(base::Duration timeout);
 
+  // See Transport::run_if_transferring.
+  bool is_transferring(base::Duration interval);
+
   // Closes at once, without a callback.
   void close_socket();
 

@@ -97,6 +97,12 @@ class AsioTransport final : public TcpTransport {
     if (entry != connections_.end()) entry->second->abort_if_unacknowledged(timeout);
   }
 
+  void run_if_transferring(ConnectionId id, base::Duration interval,
+                           const std::function<void()>& task) override {
+    const auto entry = connections_.find(id);
+    if (entry != connections_.end() && entry->second->is_transferring(interval)) task();
+  }
+
   bool is_resolving(const std::string& address) const override {
     return is_lookup_pending(address);
   }

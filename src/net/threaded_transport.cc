@@ -124,6 +124,17 @@ class ThreadedTransport::IoThread final : private TransportHandler {
     });
   }
 
+  void run_if_transferring(ConnectionId connection, base::Duration interval,
+                           const std::function<void()>& task) {
+    commands_.add_task([this, connection, interval, task] {
+      transport_->run_if_transferring(get_inner_id(connection), interval, [&] {
+        events_.add_task([&owner = owner_, connection, task] {
+          if (!owner.closing_connections_.contains(connection)) task();
+        });
+      });
+    });
+  }
+
  private:
   void handle_frame(ConnectionId inner_id, PeerRole role, Frame frame) override {
     events_.add_task([&owner = owner_, connection = get_outer_id(inner_id), role,
@@ -247,6 +258,11 @@ void ThreadedTransport::close(ConnectionId connection) {
 
 void ThreadedTransport::abort_if_unacknowledged(ConnectionId connection, base::Duration timeout) {
   get_thread(connection).abort_if_unacknowledged(connection, timeout);
+}
+
+void ThreadedTransport::run_if_transferring(ConnectionId connection, base::Duration interval,
+                                            const std::function<void()>& task) {
+  get_thread(connection).run_if_transferring(connection, interval, task);
 }
 
 bool ThreadedTransport::is_resolving(const std::string& address) const {

@@ -38,6 +38,8 @@ class ThreadedTransport final : public Transport {
   void send(ConnectionId connection, std::string header, std::vector<base::Buffer> parts) override;
   void close(ConnectionId connection) override;
   void abort_if_unacknowledged(ConnectionId connection, base::Duration timeout) override;
+  void run_if_transferring(ConnectionId connection, base::Duration interval,
+                           const std::function<void()>& task) override;
   bool is_resolving(const std::string& address) const override;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -67,6 +68,12 @@ class Transport {
   // kernel has acknowledged nothing for timeout. The kernel of a busy or paused process does.
   virtual void abort_if_unacknowledged(ConnectionId /*connection*/,
                                        std::chrono::nanoseconds /*timeout*/) {}
+
+  // Runs task on the executor, possibly within this call, if the connection is in the middle of
+  // sending or receiving a frame and has transferred part of it within the last interval.
+  virtual void run_if_transferring(ConnectionId /*connection*/,
+                                   std::chrono::nanoseconds /*interval*/,
+                                   const std::function<void()>& /*task*/) {}
 
   // Returns whether a connection of this process waits for the lookup of the host of "host:port".
   virtual bool is_resolving(const std::string& /*address*/) const { return false; }

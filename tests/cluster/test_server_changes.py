@@ -216,3 +216,19 @@ def test_small_model_with_4096_shards_regains_its_replicas(cluster):
     cluster.wait_for_loss("c")
     cluster.wait_for_recovery()
     cluster.run_command("status", "--compare-replicas")
+
+
+def test_large_pull_completes_over_slow_links(cluster, start_process):
+    # Each server sends about 1 MB, which takes 10 s.
+    source = ("import spotps\nfor unit in spotps.Worker().units():\n"
+              "    unit.pull('rows', list(range(2000)))\n    unit.push()\n")
+    with cluster.start_proxied_server("a") as first, cluster.start_proxied_server("b") as second:
+        first.bytes_per_second = second.bytes_per_second = 100_000
+        cluster.start_command("submit", *JOB_ARGUMENTS, "--clocks=100", "--servers=2",
+                              "--output", cluster.directory / "out")
+        address_list = cluster.coordinators.address_list
+        start_process([sys.executable, "-c", source],
+                      {**PYTHON_ENVIRONMENT, "SPOTPS_COORDINATORS": address_list})
+        cluster.wait_for_status(lambda status: status["worker_count"] == 1)
+        cluster.wait_for_status(lambda status: int(status["committed_unit_count"]) > 0,
+                                "the first commit", timeout_seconds=90)
