@@ -11,4 +11,4 @@ and `mf` paused. [The cap on the weights](heavy-tailed-weights-underfit.md) had 
 
 **Fix:** with `sgd`, given or inherited, the scale and the search use the training rows' true weights, as in 0.3.0.
 
-**Cost:** as in 0.3.0, a few huge weights slow all other rows of such a job.
+**Cost:** as in 0.3.0, a few huge weights slow all other rows of such a job. [One with most of the weight ruins the model](one-huge-weight-ruins-sgd-model.md).
