@@ -16,6 +16,10 @@ that each read half of a WAL of 121 MiB neither shortened it nor led to a commit
 the scenario's first 53 s no WAL exceeded 153 MiB. But a slow job outlasts the first 105 s of faults. Its WAL then grows until a regular checkpoint, after
 60 s or at least 512 MiB, and the kills begin again with the resume.
 
+Two concurrent clusters on 3 cores confirmed that. With the bound 1, two servers held all shards and 617 MiB of WAL each at the resume. They wrote no checkpoint
+and released no segment for 50 s, and the clock stalled for 57.1 s. With the bound 0, the WAL stayed within 203 MiB and the longest stall was 5.0 s. The checker
+found no violation other than the delays.
+
 [The replay within bounded memory](restart-exceeds-memory.md), which reads one chunk at a time, has made this likelier. These are the seconds from the kill
 of four servers to the fourth commit, with 434 MiB of synthetic WAL each. The pairs of runs alternated on one machine with a varying load.
 
