@@ -233,3 +233,13 @@ def test_optional_column_stays_optional_in_a_converted_warm_start(tmp_path, file
     model = train_model(tmp_path / "first", *paths)
     model = train_model(tmp_path / "second", *paths[::-1][:file_count], "--init-model", model)
     check_text_predictions(model, paths)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/dropping-all-required-columns-refused.md")
+def test_warm_start_keeps_only_an_optional_column(tmp_path):
+    paths = [tmp_path / "first.csv", tmp_path / "second.csv"]
+    paths[0].write_text("label,site\n" + "1,a\n0,b\n" * 100)
+    paths[1].write_text("label,site,value\n" + "1,a,x\n0,b,y\n" * 100)
+    model = train_model(tmp_path / "first", *paths)
+    train_model(tmp_path / "second", paths[1], "--init-model", model, "--ignore-columns", "site")
