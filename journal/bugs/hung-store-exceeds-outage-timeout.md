@@ -1,19 +1,18 @@
 # `submit` waits far beyond `--outage-timeout-seconds` for a hung store
 
-- **Status:** partly fixed
+- **Status:** open
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_publication.py::test_submitter_waits_for_a_hung_store_only_for_its_outage_timeout`, `test_submitter_spends_one_outage_timeout_on_consecutive_requests` (expected to fail)
-- **Known issue:** `--outage-timeout-seconds` applies to each request to a store, so `submit` can take a few times as long to give up.
+- **Test:** `tests/cluster/test_publication.py::test_submitter_waits_for_a_hung_store_only_for_its_outage_timeout`, `test_submitter_spends_one_outage_timeout_on_consecutive_requests`
+- **Known issue:** `--outage-timeout-seconds` applies to each request to a store, and is checked only between its attempts. With 5 s, `submit` can take 60 s to give up on a hung store.
 
 A store accepted requests and never answered. With a timeout of 5 s, `submit` exited after 25 s if a read hung, and after 60 s if the write probe did, as in
-0.3.0. The job was kept. An attempt's stall timeout, 10 s at first and then doubled, did not depend on the request's remaining time.
+0.3.0. The job was kept. An attempt's stall timeout, 10 s at first and then doubled, does not depend on the request's remaining time. A request whose failure is
+tolerated, such as the probe's DELETE, also spends a whole timeout before the next request begins its own.
 
-**Fix:** the stall timeout is at most the outage timeout less the time for which the request has already stalled, and at least 3 s. The two cases take 6 s and 16 s.
-The completion of a multipart upload keeps its minute, since a store may work that long.
+**Tried:** ec6e0c8 limited each stall to the remaining time, and the two cases took 6 s and 16 s. But a store that answered after 4 s then failed a command
+with a timeout of 5 s, because abandoned attempts had used up its time. That is worse than a late exit, so it was undone. A deadline shared by all requests
+to a host was not tried.
 
-The second case is still two timeouts: a request whose failure is tolerated, such as the probe's DELETE or the copy of `--validation`, spends one before the next
-request begins its own. A deadline shared by all requests to a host was not tried. It would also cut short a worker's new reads during an outage.
-
-**Cost:** with an outage timeout under 10 s, a store that is silent for longer than that, and for over 3 s on the retry, now fails the request.
+**Cost:** none.

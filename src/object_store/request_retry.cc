@@ -25,7 +25,6 @@ constexpr milliseconds kMaxBackoff = 3200ms;
 constexpr milliseconds kMaxRetryAfter = 30s;
 // A throttled request keeps its slot for this much of its backoff, which slows the whole process.
 constexpr milliseconds kMaxSlotBackoff = 400ms;
-constexpr milliseconds kMinStallTimeout = 3s;
 constexpr milliseconds kMaxStallTimeout = 60s;
 constexpr auto kWarningDelay = 2s;
 constexpr auto kWarningInterval = 30s;
@@ -96,7 +95,6 @@ Result<HttpResponse> retry_request(HttpRequest request,
   auto progress_time = SteadyClock::now();
   milliseconds backoff = kFirstBackoff;
   double latency_scale = 1;
-  milliseconds stalled_time = 0ms;  // For which the earlier attempts have waited without progress.
   for (int attempt_count = 1;; ++attempt_count) {
     RETURN_IF_ERROR(host.limiter.acquire_slot(retry, progress_time));
     absl::Cleanup release_slot = [&] { host.limiter.release_slot(); };
@@ -105,10 +103,6 @@ Result<HttpResponse> retry_request(HttpRequest request,
     if (request.method == "GET") {
       const std::chrono::duration<double> max_latency(kMaxLatencyRatio * host.mean_latency_seconds);
       request.first_byte_timeout = latency_scale * std::max(max_latency, kMinFirstByteTimeout);
-    }
-    if (!request.is_long_running) {
-      request.stall_timeout =
-          std::min(request.stall_timeout, std::max(retry.timeout - stalled_time, kMinStallTimeout));
     }
     HttpAttempt attempt = send(request);
     HttpResponse& response = attempt.response;
@@ -123,14 +117,12 @@ Result<HttpResponse> retry_request(HttpRequest request,
     if (attempt.is_slow) {
       if (attempt.byte_count == 0) {
         latency_scale *= 2;
-        stalled_time += std::chrono::floor<milliseconds>(attempt.duration);
       } else {
         request.rate_window *= 2;
       }
       continue;
     }
     if (attempt.is_stalled) {
-      stalled_time += request.stall_timeout;
       request.stall_timeout = std::min(2 * request.stall_timeout, kMaxStallTimeout);
     }
     const bool is_throttled = response.is_throttled();
