@@ -14,4 +14,6 @@ the repetition ended it during the second command's export, which exited with 1.
 **Fix:** a command whose model is already published waits for the lease like any other. If a submitter keeps renewing it, the command warns, exits with 0,
 and leaves the job to that submitter.
 
+At first that wait used the whole outage timeout, so losing the coordinator during it delayed the exit. It now has the 5 s of the command's other optional requests.
+
 **Cost:** a repetition that ends a job waits up to 5 s after a coordinator's start, or after the loss of a submitter with another `--output`.

@@ -24,16 +24,15 @@ pb::Message make_lease_request(const RunOptions& options, const pb::JobSpec& spe
 }  // namespace
 
 Status wait_for_job_lease(const RunOptions& options, client::OperatorClient& client,
-                          const pb::JobSpec& spec) {
+                          const pb::JobSpec& spec, base::Duration request_timeout) {
   if (options.owns_cluster) return {};
   pb::Message request = make_lease_request(options, spec);
   request.mutable_lease_request()->clear_is_own_command();
   const base::TimePoint deadline = std::chrono::steady_clock::now() + rpc::kJobLeaseDuration;
   uint64_t previous_renewal_count = UINT64_MAX;
   while (true) {
-    ASSIGN_OR_RETURN(
-        const pb::Message reply,
-        client.call_coordinator(request, pb::Message::kLeaseReply, options.outage_timeout));
+    ASSIGN_OR_RETURN(const pb::Message reply,
+                     client.call_coordinator(request, pb::Message::kLeaseReply, request_timeout));
     const pb::LeaseReply& lease = reply.lease_reply();
     if (lease.is_granted()) return {};
     if (lease.phase() == pb::PHASE_EXPORTED) {
@@ -56,7 +55,7 @@ Status wait_for_job_lease(const RunOptions& options, client::OperatorClient& cli
 Status acquire_job_lease(const RunOptions& options, client::OperatorClient& client,
                          const pb::JobSpec& spec) {
   if (make_lease_request(options, spec).lease_request().is_own_command()) return {};
-  return wait_for_job_lease(options, client, spec);
+  return wait_for_job_lease(options, client, spec, options.outage_timeout);
 }
 
 Status renew_job_lease(const RunOptions& options, const pb::JobSpec& spec) {

@@ -9,7 +9,7 @@ namespace spotps::submit {
 // Waits while the lease of a lost submitter expires. Returns kOtherJobUnfinished if a command with
 // another output keeps renewing it, or has ended the job.
 Status wait_for_job_lease(const RunOptions& options, client::OperatorClient& client,
-                          const pb::JobSpec& spec);
+                          const pb::JobSpec& spec, base::Duration request_timeout);
 
 // As wait_for_job_lease, but returns at once for the job's own command.
 Status acquire_job_lease(const RunOptions& options, client::OperatorClient& client,

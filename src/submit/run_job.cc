@@ -70,7 +70,7 @@ Status finish_job_if_sealed(const RunOptions& options, const pb::ModelMetadata& 
   if (!protocol::is_unfinished(job.phase())) return {};
   if (!is_published && !(is_sealed && is_duplicate_job(options, job.spec(), metadata))) return {};
   // This command has its model, so it does not preempt one that still needs the job.
-  RETURN_IF_ERROR(wait_for_job_lease(options, *client, job.spec()));
+  RETURN_IF_ERROR(wait_for_job_lease(options, *client, job.spec(), timeout));
   if (is_published && is_sealed) return finish_job(options, *client, job.spec(), "");
   spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());
   return client
