@@ -14,4 +14,5 @@ both replicas of some shards to the dead servers.
 
 The first map now waits until each server has reported since the job's creation, or is lost.
 
-**Cost:** a job on a standing cluster starts up to one heartbeat (0.1 s) later.
+**Cost:** a job on a standing cluster starts up to one heartbeat (0.1 s) later. If one of three servers became silent just before `submit`, a small job
+takes 12 s instead of 2.7 s, since it now waits for that server as for any lost one.

@@ -92,3 +92,39 @@ def test_coordinator_rejoins_once_lookups_succeed_again(stopped_coordinator, tmp
     assert coordinator.is_running(), coordinator.read_log()
     (tmp_path / "etcd-failure").unlink()
     wait_until(is_member_ready, "the member rejoins")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the member that cannot join remains etcd's only learner")
+def test_recovery_continues_without_a_member_whose_lookups_fail(start_spotps, tmp_path,
+                                                                monkeypatch):
+    monkeypatch.setenv("LD_PRELOAD", str(SPOTPS_BINARY.parent / "libdns_faults.so"))
+    monkeypatch.setenv("DNS_FAULT_DIRECTORY", str(tmp_path))
+    credentials = tmp_path / "credentials"
+    run_spotps("init", "--output", credentials)
+    host = allocate_loopback_host()
+    addresses = [f"{host}.test:{port}" for port in (7001, 7002, 7003)]
+    failing_index = 0
+
+    def start_coordinator(index):
+        directory = tmp_path / f"coordinator-{index}"
+        return start_spotps("coordinator", "--coordinators", ",".join(addresses), "--listen",
+                            addresses[index], "--credentials", credentials / "coordinator",
+                            "--data-directory", directory,
+                            environment={"DNS_FAULT_DIRECTORY": str(directory)})
+
+    def is_member_ready(address):
+        return run_spotps("ready", "--coordinators", ",".join(addresses), "--etcd-member", address,
+                          "--credentials", credentials / "operator", check=False).returncode == 0
+
+    coordinators = list(map(start_coordinator, range(3)))
+    wait_until(lambda: all(map(is_member_ready, addresses)), "three voters")
+    coordinators[failing_index].kill()
+    (tmp_path / f"coordinator-{failing_index}" / "etcd-failure").touch()
+    failing_coordinator = start_coordinator(failing_index)
+    wait_until(lambda: "cannot start the etcd member" in failing_coordinator.read_log())
+    coordinators[1].kill()
+    start_coordinator(1)
+    healthy_addresses = set(addresses) - {addresses[failing_index]}
+    wait_until(lambda: all(map(is_member_ready, healthy_addresses)), "two healthy voters",
+               timeout_seconds=20)

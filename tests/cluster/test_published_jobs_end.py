@@ -105,3 +105,54 @@ def test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter(storage,
     other_barrier.release_requests()
     other_submitter.wait_for_success()
     assert cluster.get_status()["phase"] == "exported"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/failover-reassigns-job-lease.md")
+def test_exporting_submitter_keeps_its_lease_across_a_failover(storage, cluster, tmp_path):
+    own_barrier = RequestBarrier(lambda request: is_write_of(request, "model.json"))
+    storage.select_request_fault = own_barrier
+    cluster.start_worker()
+    submitter = cluster.start_submitter(*OWN_ARGUMENTS)
+    own_barrier.wait_for_request()
+    cluster.coordinator.kill()
+    own_barrier.release_requests()
+    wait_until(lambda: "Model: " in submitter.read_log(), "the model is published")
+    submitter.kill()
+    cluster.start_coordinator()
+
+    other_barrier = RequestBarrier(
+        lambda request: request.command == "PUT" and "/other/report" in request.path)
+    storage.select_request_fault = other_barrier
+    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", "s3://bucket/other")
+    other_barrier.wait_for_request()
+    cluster.coordinator.kill()
+    cluster.start_coordinator()
+    cluster.get_status()
+    # The first request after the lease's expiry is granted, so several commands compete for it.
+    repetitions = [
+        cluster.start_submitter(*OWN_ARGUMENTS, "--work-directory", tmp_path / f"work-{index}")
+        for index in range(8)]
+    for repetition in repetitions:
+        repetition.wait_for_success()
+    other_barrier.release_requests()
+    other_submitter.wait_for_success()
+
+
+def test_repeated_command_exits_if_the_coordinator_dies_during_its_lease_wait(storage, cluster):
+    storage.select_request_fault = barrier = RequestBarrier(
+        lambda request: is_write_of(request, "model.json"))
+    cluster.start_worker()
+    submitter = cluster.start_submitter(*OWN_ARGUMENTS)
+    barrier.wait_for_request()
+    cluster.coordinator.kill()
+    barrier.release_requests()
+    wait_until(lambda: "Model: " in submitter.read_log(), "the model is published")
+    submitter.kill()
+    cluster.start_coordinator()
+    cluster.get_status()
+
+    repetition = cluster.start_submitter(*OWN_ARGUMENTS, "--outage-timeout-seconds", 3600)
+    time.sleep(2)  # A new coordinator grants no lease for 5 s.
+    cluster.coordinator.kill()
+    repetition.wait_for_success()

@@ -244,6 +244,23 @@ def test_takeover_among_several_files_on_a_shared_link_commits_in_time(
     check_commits_after_loss(server, start_job("--order", "time"), 0.03)
 
 
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/takeover-slow-beside-later-files.md")
+def test_several_zstd_frames_on_a_shared_link_take_under_twice_their_transfer_time(
+        server, start_job):  # noqa: F811
+    file_count, bytes_per_second = 8, 6e6
+    put_random_object(server, compress_with_zstd, 170_000)
+    contents, _ = server.objects.pop("/bucket/clicks")
+    for index in range(file_count):
+        server.put_object(f"/bucket/clicks/{index}", contents)
+    train = start_job("--order", "time")
+    limit_total_rate(server, bytes_per_second)
+    train.start_workers(3)
+    wait_until(lambda: "Model: " in train.read_log(), "the published model",
+               timeout_seconds=2 * file_count * len(contents) / bytes_per_second)
+
+
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
 @pytest.mark.parametrize("latency_seconds", [0, pytest.param(1, marks=pytest.mark.xfail(
     strict=False, raises=AssertionError, reason="the standby reaches its first point too late"))])

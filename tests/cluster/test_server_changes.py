@@ -232,3 +232,19 @@ def test_large_pull_completes_over_slow_links(cluster, start_process):
         cluster.wait_for_status(lambda status: status["worker_count"] == 1)
         cluster.wait_for_status(lambda status: int(status["committed_unit_count"]) > 0,
                                 "the first commit", timeout_seconds=90)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="the first shard map includes silent servers that are not lost yet")
+def test_job_starts_without_servers_that_became_silent_while_it_waited(cluster):
+    servers = [cluster.start_server(name) for name in "abcd"]
+    cluster.start_worker(1)
+    cluster.start_command("submit", *JOB_ARGUMENTS, "--clocks=100000", "--shards=30",
+                          "--servers=5", "--output", cluster.directory / "out")
+    cluster.wait_for_status(lambda status: "4 of 5" in status["wait_reason"] and all(
+        int(server["free_disk_bytes"]) > 0 for server in status["servers"]), "four reports")
+    pause_processes([server.pid for server in servers[:2]])
+    time.sleep(2)  # Two servers that become silent together are lost after 5 s.
+    cluster.start_server("e")
+    cluster.wait_for_status(lambda status: int(status["committed_unit_count"]) > 0,
+                            "the first commit", timeout_seconds=20)
