@@ -100,3 +100,15 @@ def test_frequently_repeated_first_index_is_ambiguous(tmp_path):
     path = write_rows(tmp_path / "score.svm", ["1:1 1:1 3:1", "0:2 2:1", "1:2 2:1"] * 20)
     result = run_spotps("predict", "--model", model, "--data", path, check=False)
     assert result.stdout == "" and "may be LABEL:WEIGHT" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/weighted-model-repeated-index-drops-first-features.md")
+def test_repeated_first_index_is_no_label_for_a_model_with_weights(tmp_path):
+    model = train_on_text(tmp_path, "1:2 0:2 2:1\n0:3 1:2 2:1\n" * 300)
+    rows = ["1:1 1:1 2:1"] + ["0:2 2:1", "1:2 2:1"] * 100
+    actual, expected = (
+        run_spotps("predict", "--model", model, "--data",
+                   write_rows(tmp_path / "score.svm", [label + row for row in rows]), check=False)
+        for label in ("", "0 "))
+    assert "may be LABEL:WEIGHT" in actual.stderr or actual.stdout == expected.stdout

@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 import signal
+import time
 
 import pytest
 

@@ -53,9 +53,10 @@ struct Trial {
 
 // Returns the table of --init-model if its rates hold for this job. They do not if they are for the
 // update rule of release 0.1.0, or if the job's input outweighs the model's. Nor do they
-// with more epochs, which need lower rates.
+// with longer rows or more epochs, which need lower rates.
 const pb::TableSpec* find_continued_rates(const JobOptions& options, const pb::Workload& workload) {
   constexpr uint64_t kMaxSizeRatio = 2;
+  constexpr double kMaxRowLengthRatio = 1.1;
   const std::optional<InitialModel>& model = options.initial_model;
   const bool is_continued =
       model && model->table.blends_updates() &&
@@ -64,13 +65,11 @@ const pb::TableSpec* find_continued_rates(const JobOptions& options, const pb::W
   if (!is_continued) return nullptr;
   // With real labels, a trial from the model checks its rates.
   if (models::get_model(workload.model().kind()).has_real_labels()) return &model->table;
-  return options.epoch_count > model->given_epoch_count ? nullptr : &model->table;
-}
-
-bool has_longer_rows(const pb::Workload& workload, const InitialModel& model) {
-  constexpr double kMaxRowLengthRatio = 1.1;
-  return workload.manifest().mean_feature_count() >
-         kMaxRowLengthRatio * model.mean_feature_count.value_or(HUGE_VALF);
+  const bool has_more_steps =
+      options.epoch_count > model->given_epoch_count ||
+      workload.manifest().mean_feature_count() >
+          kMaxRowLengthRatio * model->mean_feature_count.value_or(HUGE_VALF);
+  return has_more_steps ? nullptr : &model->table;
 }
 
 // Replaces each rate that options leaves unset, and its initial accumulator, with those of table,
@@ -537,9 +536,8 @@ Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Work
     if (is_drifting) return parameters;
     const Hyperparameters kept =
         keep_rates(*table, options, workload, kMaxNoiseRateRatio, parameters);
-    const InitialModel& model = *options.initial_model;
-    if (model.has_stationary_rates && !has_longer_rows(workload, model)) return kept;
-    // The model's rates may be for shorter rows, or for a drift that has ended.
+    if (options.initial_model && options.initial_model->has_stationary_rates) return kept;
+    // The model's rates may be for a drift that has ended.
     return lower_rates(parameters, make_defaults(options, workload, sample), kept);
   }
   const Hyperparameters cold_defaults = make_defaults(options, workload, sample);
