@@ -5,8 +5,8 @@ README lists those that remain.
 
 ## What the tests of the fixes showed
 
-Five groups of three testers covered the core, the clients and the operator's tools, and found 28, 16, 19, 28 and 27 more bugs. Further testers
-read each batch of fixes and tried to break it. About 80 of all these finds were regressions, which had passed the project's tests.
+Six groups of three testers covered the core, the clients and the operator's tools, and found 28, 16, 19, 28, 27 and 13 more bugs. Further testers
+read each batch of fixes and tried to break it. About 90 of all these finds were regressions, which had passed the project's tests.
 Most were of two kinds:
 
 - A new check refused legal input, or blocked a publication: JSON cells, renewed URLs, a deleted file's 410, a private file list.
@@ -19,10 +19,15 @@ At c3973a5, a recorded history of 11 jobs, 31,195 saved pushes and 40,574 pulls 
 full and frozen disks, had no lost or repeated push and no stale read. Its checker caught seven kinds of planted violation. Four reassignments
 took 11 to 15 s, all during overlapping faults of coordinators. 112 chained nights under kills and duplicates were exact, as were 4,200 consecutive jobs.
 At 1a906c4, another tester's history of 19,991 pushes under 60 faults, over TLS, had no violation. Nor had one of 263 jobs and 25,559 pushes under
-about 2,100 faults at c89272b, or one of 6,070 pulls under 12 faults at 3021573.
+about 2,100 faults at c89272b, or one of 6,070 pulls under 12 faults at 3021573. The last two, of 26,997 pulls under 272 faults at 6a26d0f and of 8,442 pulls
+under 19 faults at 84d437a, had none either. They checked sums, answers and staleness, not every promise.
 
 Two coordinators that start on empty directories remain the weakest part. Each of four fixes to their provisional branch left or made another
-case of severity 1, the last being [a drain in that branch](bugs/withdrawal-undoes-drains.md).
+case of severity 1, the last being [a drain in that branch](bugs/withdrawal-undoes-drains.md). Its fix held in seven scenarios of a tester.
+
+Three of the last fixes were undone, because testers found them worse than their bugs: [a narrower gate](bugs/dominant-row-hides-ruined-model.md),
+[a limit on a store's stalls](bugs/hung-store-exceeds-outage-timeout.md) and [a floor on rates](bugs/longer-rows-hide-shuffled-labels.md). The last testers still found
+bugs, so more remain than the README lists.
 
 Three tests of CI failed only now and then, and each had found a bug: [a stale error](bugs/resume-misses-rollback-report.md),
 [idle workers](bugs/failed-readers-never-retried.md) and [a hang after `fork`](bugs/train-hangs-in-fork-handler.md). Running 32 copies of a test at once reproduces such a failure in a minute.
@@ -44,38 +49,34 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
 
 ## Not done
 
-- `tools/check-history`: 17 scenarios passed with the bound 1 only, most of them before 1d1da55. `large_updates` failed once, with a stall of 13 s at a
-  load average of 200, and passed its one rerun; the cause was not established. `paused_splits` [sometimes fails](bugs/paused-splits-slow-under-faults.md).
+- `tools/check-history` does not pass. At 6a26d0f, with three clusters on 5 overloaded cores, 51 of 55 runs passed. One of `paused_splits` [waited 10.5 s](bugs/paused-splits-slow-under-faults.md).
+  All three of `large_updates` [stalled](bugs/interrupted-replay-starts-again.md), and one of them did not finish, so its values were not checked. Alone on 9 cores, two passed, and one stalled for 10.1 s.
 - The quality suite was compared with 0.3.0 at c3973a5, without real data and 25M rows: 108 of 109 cases were within 0.06%. One `fm` case was 0.12% worse,
-  and -0.15% to +0.04% in four more runs. `tools/check_release.py` passed at 9e1c1a7.
-- `tools/check-threads` last ran at 3250bb1, and the fuzzers for 90 s each at d23441a, with no finding. The long night with real processes has not run since 0.3.0.
+  and -0.15% to +0.04% in four more runs. Later changes to the search were compared with 0.3.0 only on testers' inputs.
+  `tools/check_release.py` passed at 16e84c7.
+- `tools/check-threads`, the mutations and the fuzzers, for 90 s each, last ran at 6a26d0f, with no finding. The long night with real processes has not run since 0.3.0.
 - The testers' original scripts: 147 of 151 passed at 9e1c1a7, beside a running CI. Two show known issues.
   cancel-large-snapshot failed its setup and passed its rerun. In returning-coordinator-leaves-one-voter the job did not end within 150 s; 8 of 8 reruns passed, and the cause was not established.
-- Simulation seeds 1 to 100,000 passed at 3021573. The wire fuzzer has not been built since it generates `kRenew`.
+- Simulation seeds 1 to 100,000 passed at 3021573.
 - In a minimal Debian 12 root at 75c1197, `make demo` passed. `make test` had one failure, a race in `test_servers_may_have_been_on_the_unmounted_disks_too`
   that is fixed; it was not repeated there.
-- No tester has tried 1e742aa, 0575691 or [the sample of long rows](bugs/long-rows-leave-empty-sample.md). Testers only read adba573, ff6e50a, f590320, 7c1216f and f7f00ee.
+- Testers only read adba573, ff6e50a, 31acf10, e2dd0e8 and 145727a, and parts of a6ec578, b6b4014 and af86906, apart from general fault runs.
 - A provisional branch recycles its WAL if a stage waits for disk space; that has no test.
-- [Deep models under delay](bugs/known-K20-deep-models-under-delay.md) and [a lost file list of 0.2.0](bugs/old-job-needs-its-output.md) had no further attempt.
-- Testers only read 31acf10, e2dd0e8, 145727a, c220f14 and 776168b, and parts of a6ec578, b6b4014 and af86906. None has tried the fixes of
-  [a repeated index](bugs/repeated-index-drops-first-features.md) and [float16](bugs/default-float16-backward-raises.md).
+- [Deep models under delay](bugs/known-K20-deep-models-under-delay.md) had a further attempt only in an emulator. [Shuffled rereads](bugs/shuffled-split-reread-default-memory.md) and
+  [Parquet rereads](bugs/slow-models-reread-parquet.md) had none. Nor had most of the last finds; each file says so.
 
 ## Leads
 
 - The fleet simulation moves the input of three healthy readers 3.5 s after its start.
-- A remote compressed file is typed from its first 8 MiB, so its types can differ from a local copy's.
-- `--list-separator` on a converted warm start replaces the model's. Such a warm start can also make an optional column required.
-- A repeated command cancels a published job that a restore has revived, even if a submitter with another `--output` is attached.
-- A submitter that is suspended for over 5 s can lose its job to one with another `--output`.
-- With 0.1% of very heavy rows, a second night made a model up to 2.9% worse. The gate cannot reject a model if one row has most of the weight.
+- With drift between nights, warm starts were up to 1.4% worse than with 0.3.0.
+- After a failover during the pause for [an exited server](bugs/exited-server-pauses-every-resume.md), the first `submit` once resumed without its warning.
+- Commits once stopped for 13.6 s with 350 ms of delay on a standby's machine.
 - An isolated source of replicas gets healthy receivers evicted. An active coordinator without servers resigns only after 8 s, and several gaps
   in commits with an external etcd exceeded 3.1 s.
-- Once, a job that was submitted just after three servers had died waited for two of them.
 - A second lost zstd reader stopped commits for 15 s, under heavy load. A custom worker aborted under a `ulimit -v` of 1.2 GB.
-- An outage timeout of 5 s took 25 s against a hung store. A CSV file with one column and a tab in a cell is refused.
 - Commits once stopped for 12.6 s after one etcd member was cut off, on an overloaded machine; 20 more cuts did not repeat it.
 - A worker's name lookups of over 4 s may evict a healthy server. The counter records of a large fleet with splits were not measured.
 - `train` takes 2.6 GB to convert a burst of long rows.
-- 12 of 3,000 generated multiline CSV files that 0.3.0 scores are refused; 43 went the other way.
+- 12 to 15 of 3,000 generated multiline CSV files that 0.3.0 scores now need `--multiline-rows`; 43 went the other way.
 - Directories `name=value/` are columns only for Parquet, as in 0.3.0.
 - Untested: memory cgroups, NFS as `--output`, and a downgrade of etcd.

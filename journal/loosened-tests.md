@@ -81,7 +81,7 @@ Others read the changes from c89272b to 3021573:
 
 | Test | Change | Verdict |
 |---|---|---|
-| `FirstGapBetweenUnitsIsNoStall`, an expected failure | Allows the three reassignments that occur before any gap, and no others | **Weaker:** it allowed none. Those three are a lead. |
+| `FirstGapBetweenUnitsIsNoStall`, an expected failure | Allows the three reassignments that occur before any gap, and no others | **Was weaker.** It allows none again: the three reads still move, but count as slow, not as stalled. |
 | `test_two_coordinators_continue_if_the_third_dies_during_log_comparison`, an expected failure | They must continue only if the third's log is not longer | **Weaker, and kept:** continuing would discard commits. |
 | Five tests of an embedding's gradients | Cases that look like a compressed gradient may push a discarded pass, or are expected to fail | **Weaker,** and [a known issue](bugs/zero-grad-keeps-failed-backward.md): the exact rule lost gradients that 0.3.0 pushes. |
 | `test_duration_has_one_key_in_files_with_different_units`, an expected failure | Compares under one model | Narrower. Another test requires the refusal of separate conversions. |
@@ -90,7 +90,17 @@ Others read the changes from c89272b to 3021573:
 | `test_predict_sorts_an_expanded_pattern` | The opposite expectation | [The user's decision](bugs/predict-reorders-named-files.md) |
 | The checker's changed object; the sealed job without validation; servers on unmounted disks | An earlier change; the copy is deleted too; a wait for their start | As strict |
 
-Nobody has checked one later change: `test_job_of_release_0_3_keeps_its_bits` omits a new archive, which lacks the state of `train` and has its own test.
+Others read the changes from 6a26d0f to 50f9e9c:
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_job_of_release_0_3_keeps_its_bits`, `test_upgrade.py` | Omit new archives, which have their own tests | As strict |
+| The drain in a withdrawn branch, an expected failure | Became `test_job_continues_when_disks_return_after_drains`, which restarts servers whose drain was refused | **Weaker:** it passes without the fix. The old one failed for another reason than the bug. Two other tests cover the fix. |
+| `test_job_resumes_without_an_exited_server_that_has_no_replica`, an expected failure | Requires one exit with 4 first | [Deliberate](bugs/exited-server-pauses-every-resume.md) |
+| `test_column_without_values_gains_the_unit_of_a_warm_start` | More variants | As strict |
+
+One of them also read every change since ff7886e to `splits_test.cc`, `file_conversion_test.cc`, `etcd_store_test.cc`, `degraded_machine_test.cc`, `row_kernel_test.cc`,
+`reader_faults.py` and `split_sequence.py`, and found each as strict.
 
 ## Mutations
 

@@ -14,6 +14,6 @@ find a faster replica.
 
 That alone passed at 20 Mbit/s, but failed 4 of 4 runs at 8, and a longer allowance for TCP's backoff did not help: once the other replies were complete, the worker
 reported the last server as late, and its connection was replaced. A worker whose transfers with all servers are slow now reports none whose transfer advances. 6 of 6 runs then
-took 49 to 56 s. The project's test covers only the first rule.
+took 49 to 56 s. The project's test covers only the first rule. [A slow push](slow-push-evicts-server-and-restarts.md) can still be repeated.
 
 **Cost:** such a request is still transferred twice.

@@ -123,8 +123,9 @@ def test_recovery_continues_without_a_member_whose_lookups_fail(start_spotps, tm
     (tmp_path / f"coordinator-{failing_index}" / "etcd-failure").touch()
     failing_coordinator = start_coordinator(failing_index)
     wait_until(lambda: "cannot start the etcd member" in failing_coordinator.read_log())
-    coordinators[1].kill()
-    start_coordinator(1)
     healthy_addresses = set(addresses) - {addresses[failing_index]}
-    wait_until(lambda: all(map(is_member_ready, healthy_addresses)), "two healthy voters",
-               timeout_seconds=20)
+    for index in (1, 2, 1, 2):  # The two joiners race for the learner's slot.
+        coordinators[index].kill()
+        coordinators[index] = start_coordinator(index)
+        wait_until(lambda: all(map(is_member_ready, healthy_addresses)), "two healthy voters",
+                   timeout_seconds=20)

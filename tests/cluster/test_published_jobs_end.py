@@ -130,9 +130,11 @@ def test_exporting_submitter_keeps_its_lease_across_a_failover(storage, cluster,
     cluster.start_coordinator()
     cluster.get_status()
     # The first request after the lease's expiry is granted, so several commands compete for it.
-    repetitions = [
-        cluster.start_submitter(*OWN_ARGUMENTS, "--work-directory", tmp_path / f"work-{index}")
-        for index in range(8)]
+    repetitions = []
+    for index in range(16):
+        repetitions.append(
+            cluster.start_submitter(*OWN_ARGUMENTS, "--work-directory", tmp_path / f"work-{index}"))
+        time.sleep(0.06)  # Spreads their requests over the polling interval.
     for repetition in repetitions:
         repetition.wait_for_success()
     other_barrier.release_requests()

@@ -248,3 +248,19 @@ def test_job_starts_without_servers_that_became_silent_while_it_waited(cluster):
     cluster.start_server("e")
     cluster.wait_for_status(lambda status: int(status["committed_unit_count"]) > 0,
                             "the first commit", timeout_seconds=20)
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/slow-push-evicts-server-and-restarts.md")
+def test_large_push_completes_over_a_slow_uplink(cluster):
+    with contextlib.ExitStack() as stack:
+        proxies = [stack.enter_context(cluster.start_proxied_server(name)) for name in "abc"]
+        # Two replicas of 8 MB take 22 s on the shared link.
+        for proxy in proxies:
+            proxy.bytes_per_second, proxy.link_lock = 750_000, proxies[0].link_lock
+        cluster.start_command("submit", *JOB_ARGUMENTS, "--clocks=100000", "--servers=3",
+                              "--output", cluster.directory / "out")
+        cluster.start_worker(8000)
+        cluster.wait_for_status(lambda status: int(status["committed_unit_count"]) > 0,
+                                "the first commit", timeout_seconds=90)
