@@ -124,8 +124,11 @@ def test_recovery_continues_without_a_member_whose_lookups_fail(start_spotps, tm
     failing_coordinator = start_coordinator(failing_index)
     wait_until(lambda: "cannot start the etcd member" in failing_coordinator.read_log())
     healthy_addresses = set(addresses) - {addresses[failing_index]}
-    for index in (1, 2, 1, 2):  # The two joiners race for the learner's slot.
-        coordinators[index].kill()
-        coordinators[index] = start_coordinator(index)
+    coordinators[failing_index] = failing_coordinator
+    for indexes in ([1], [0, 1, 2], [0, 1, 2]):  # The two joiners race for the learner's slot.
+        for index in indexes:
+            coordinators[index].kill()
+        for index in indexes:
+            coordinators[index] = start_coordinator(index)
         wait_until(lambda: all(map(is_member_ready, healthy_addresses)), "two healthy voters",
                    timeout_seconds=20)
