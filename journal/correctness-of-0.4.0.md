@@ -43,6 +43,7 @@ Three tests of CI failed only now and then, and each had found a bug: [a stale e
 | 8c84992 | 2.52 (2.37-2.61) | 2.43 (2.27-2.50) |
 | 160fd44 | 2.42 (2.30-2.54) | 2.27 (2.24-2.37) |
 | 3021573 | 2.50 (2.43-2.62) | 2.36 (2.35-2.47) |
+| b3c5b2a | 2.83 (2.37-2.89) | 2.69 (2.55-2.93) |
 
 Log-loss is unchanged. Single fixes and later commits were not timed. Running a small job one unit at a time is dear with a small
 `--unit-size`: 500,000 rows in units of 100 took 85 s instead of 11 s, in one run on a loaded machine.
@@ -55,19 +56,18 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
   and -0.15% to +0.04% in four more runs. Later changes to the search were compared with 0.3.0 only on testers' inputs.
   `tools/check_release.py` passed at 16e84c7.
 - `tools/check-threads`, the mutations and the fuzzers, for 90 s each, last ran at 6a26d0f, with no finding. The long night with real processes has not run since 0.3.0.
-- The testers' original scripts: 147 of 151 passed at 9e1c1a7, beside a running CI. Two show known issues.
-  cancel-large-snapshot failed its setup and passed its rerun. In returning-coordinator-leaves-one-voter the job did not end within 150 s; 8 of 8 reruns passed, and the cause was not established.
-- Simulation seeds 1 to 100,000 passed at 3021573.
-- In a minimal Debian 12 root at 75c1197, `make demo` passed. `make test` had one failure, a race in `test_servers_may_have_been_on_the_unmounted_disks_too`
+- The testers' original scripts: 148 of 151 passed at 16e84c7, beside a running CI. Two show known issues, and quota-blocks-cancel could not fill the quota in time.
+- Simulation seeds 1 to 100,000 passed at 16e84c7.
+- In a minimal Debian 12 root at 16e84c7, `make demo` passed. `make test` had one failure, [a race in a test](loosened-tests.md)
   that is fixed; it was not repeated there.
-- Testers only read adba573, ff6e50a, 31acf10, e2dd0e8 and 145727a, and parts of a6ec578, b6b4014 and af86906, apart from general fault runs.
+- Testers only read aca1f66, adba573, ff6e50a, 31acf10, e2dd0e8 and 145727a, and parts of a6ec578, b6b4014 and af86906, apart from general fault runs.
 - A provisional branch recycles its WAL if a stage waits for disk space; that has no test.
 - [Deep models under delay](bugs/known-K20-deep-models-under-delay.md) had a further attempt only in an emulator. [Shuffled rereads](bugs/shuffled-split-reread-default-memory.md) and
   [Parquet rereads](bugs/slow-models-reread-parquet.md) had none. Nor had most of the last finds; each file says so.
 
 ## Leads
 
-- The fleet simulation moves the input of three healthy readers 3.5 s after its start.
+- The fleet simulation moves the input of three healthy readers 3.5 s after its start. Since aca1f66, `reassignment_count` may omit a late read on a worker whose cores all compute.
 - With drift between nights, warm starts were up to 1.4% worse than with 0.3.0.
 - After a failover during the pause for [an exited server](bugs/exited-server-pauses-every-resume.md), the first `submit` once resumed without its warning.
 - Commits once stopped for 13.6 s with 350 ms of delay on a standby's machine.

@@ -58,6 +58,7 @@ def test_server_is_ready_only_while_every_shard_is_replicated(start_train):
 
     wait_until(lambda: "has not joined" in probe_server("server-9").stderr)
     wait_until(lambda: probe_server("server-0").returncode == 0)
+    train.wait_for_commits()  # Before the first shard map, no shard can be under-replicated.
     # The restarted server cannot sync while its only peer is paused.
     peer_pid = train.get_process("server", 1)["pid"]
     pause_processes([peer_pid])
