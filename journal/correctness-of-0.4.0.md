@@ -56,7 +56,7 @@ Log-loss is unchanged. Single fixes and later commits were not timed. Running a 
   and -0.15% to +0.04% in four more runs. Later changes to the search were compared with 0.3.0 only on testers' inputs.
   `tools/check_release.py` passed at 16e84c7.
 - `tools/check-threads`, the mutations and the fuzzers, for 90 s each, last ran at 6a26d0f, with no finding. The long night with real processes has not run since 0.3.0.
-- The testers' original scripts: 148 of 151 passed at 16e84c7, beside a running CI. Two show known issues, and quota-blocks-cancel could not fill the quota in time.
+- The testers' original scripts: 148 of 151 passed at 16e84c7, beside a running CI. Two show known issues, and quota-blocks-cancel could not fill the quota in time; it passed when run alone.
 - Simulation seeds 1 to 100,000 passed at 16e84c7.
 - In a minimal Debian 12 root at 16e84c7, `make demo` passed. `make test` had one failure, [a race in a test](loosened-tests.md)
   that is fixed; it was not repeated there.

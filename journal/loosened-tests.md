@@ -100,7 +100,7 @@ Others read the changes from 6a26d0f to 50f9e9c:
 | `test_column_without_values_gains_the_unit_of_a_warm_start` | More variants | As strict |
 
 `test_server_is_ready_only_while_every_shard_is_replicated` once paused a server before the job's first shard map, which [now waits for a heartbeat](bugs/first-map-on-dead-servers.md),
-so no shard existed. It now waits for a commit first, with the same assertions.
+so no shard existed. It now waits for a commit first; a reviewer found it as strict.
 
 One tester also read every change since ff7886e to `splits_test.cc`, `file_conversion_test.cc`, `etcd_store_test.cc`, `degraded_machine_test.cc`, `row_kernel_test.cc`,
 `reader_faults.py` and `split_sequence.py`, and found each as strict.
