@@ -23,7 +23,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: worker
-          image: spotps:0.4.0
+          image: spotps:0.5.0
           args: [worker, --threads=1]  # As requested below; a pod without a limit sees all cores.
           envFrom: [{configMapRef: {name: spotps}}]
           resources:
