@@ -41,11 +41,12 @@ test-threads:
 ETCD_SUITE := trixie
 test-etcd: build-tests
 	tools/unpack-etcd $(ETCD_SUITE)
-	PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest tests/cluster/test_mixed_etcd_rejoin.py
+	PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest tests/cluster/coordinators/test_mixed_etcd_rejoin.py
 	directory=$$(tools/unpack-etcd $(ETCD_SUITE)) && export PATH=$$directory:$$PATH && etcd --version && \
 	build/etcd_test && PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest -n $(TEST_JOB_COUNT) \
-	  $(addprefix tests/cluster/,test_etcd_membership.py test_coordinator_recovery.py \
-	    test_coordinator_fault_mix.py test_released_logs.py test_credentials.py test_deployment.py)
+	  $(addprefix tests/cluster/coordinators/,test_etcd_membership.py test_coordinator_recovery.py \
+	    test_coordinator_fault_mix.py test_released_logs.py) \
+	  $(addprefix tests/cluster/deployment/,test_credentials.py test_deployment.py)
 
 # Installs the dependencies of the tests that are otherwise skipped.
 install-optional:

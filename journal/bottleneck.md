@@ -13,7 +13,7 @@ in existing reports, and the scheduler does not read them.
 all other workers wait. An outlier server and input that blocks without using CPU are tested first,
 then the ramp, then servers and commits, and the staleness bound only after those. Saturated servers
 and a saturated network look alike to a worker; separating them needs the servers' service times. The
-thresholds are judgement, checked only against the faults of `tests/cluster/test_bottleneck.py`.
+thresholds are judgement, checked only against the faults of `tests/cluster/deployment/test_bottleneck.py`.
 
 **Rates.** A fixed window of four seconds holds no commit in 60% of refreshes when units take ten. A
 window now starts and ends at a commit and covers at least two units per worker. The time left uses

@@ -84,7 +84,7 @@ The first start is the same path with three empty reports, so there is no separa
 
 ## Evidence
 
-`SPOTPS_STRESS_SEED=N SPOTPS_STRESS_ROUNDS=40 pytest tests/cluster/test_etcd_membership.py -k during_recovery`
+`SPOTPS_STRESS_SEED=N SPOTPS_STRESS_ROUNDS=40 pytest tests/cluster/coordinators/test_etcd_membership.py -k during_recovery`
 erases one disk per round under a running job, and then kills up to seven coordinators or members
 within the recovery. Seeds 1 to 3 passed, with 97 seed restarts and 222 joins. Their logs stayed
 below the snapshot threshold, so they missed both delays above. With `SPOTPS_STRESS_UNITS=5000`,

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_small_jobs.py::test_admission_counts_occurrences_in_the_input`, `tests/cluster/test_small_jobs.py::test_custom_job_admits_keys_by_their_occurrences_in_the_input`
+- **Test:** `tests/cluster/models/test_small_jobs.py::test_admission_counts_occurrences_in_the_input`, `tests/cluster/models/test_small_jobs.py::test_custom_job_admits_keys_by_their_occurrences_in_the_input`
 
 `mf` with `--admission-count 3` exported all 3,000 users that occur once, because each of its 13 epochs
 counted them again.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/test_network_state.py::test_backward_pass_adds_to_a_restored_gradient`, `tests/cluster/test_row_gradients.py::test_random_operations_give_the_gradient_of_a_local_embedding`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_backward_pass_adds_to_a_restored_gradient`, `tests/cluster/clients/test_row_gradients.py::test_random_operations_give_the_gradient_of_a_local_embedding`
 
 As in adversarial training: backward, save, `zero_grad()`, backward, restore, backward. The row got 11 instead of 3, as in 0.3.0. The direction of the
 placeholder's gradient could name only the passes between two resets, and any mixture selected all.

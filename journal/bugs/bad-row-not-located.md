@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_input_limits.py::test_pause_names_the_malformed_row_beyond_the_limit`, `tests/cluster/test_input_known_issues.py::test_pause_names_a_malformed_row_without_reading_earlier_rows`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_pause_names_the_malformed_row_beyond_the_limit`, `tests/cluster/input/test_input_known_issues.py::test_pause_names_a_malformed_row_without_reading_earlier_rows`
 
 Each range has the whole budget, and workers report only counts, so the coordinator's check of the total has no location. A commit would have to
 carry the description of a skipped row.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_later_checkpoints_contradict_a_branch_that_lacks_their_server`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_later_checkpoints_contradict_a_branch_that_lacks_their_server`
 
 While coordinator 2 was down, the job moved to two new servers, which then restarted without workers and so had no WAL. The other two
 coordinators started on empty directories, and the [provisional branch](two-emptied-disks-discard-commits.md) rebalanced to those servers.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the job fixes
-- **Test:** `tests/cluster/test_command_identity.py::test_files_of_a_bucket_output_below_the_data_are_no_input`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_files_of_a_bucket_output_below_the_data_are_no_input`
 
 The retry of a rejected job exited with 1, as in release 0.3.0. `kOutputFilePatterns` lacked `model/rejected-ID.json`, `report-ID.json`
 and `commits-ID.tsv`. The listings of `--validation` were not filtered at all, so even the first `train` with a local output below it

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_network_state.py::test_new_running_statistics_outside_dense_are_refused`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_new_running_statistics_outside_dense_are_refused`
 
 The loss was 0.0000 in training and 0.2375 after `attach_model`. `train_unit` checked only parameters.
 

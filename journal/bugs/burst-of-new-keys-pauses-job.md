@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of resource limits
-- **Test:** `tests/cluster/test_input_limits.py::test_burst_of_new_keys_trains`, `tests/cluster/test_input_limits.py::test_burst_of_new_keys_in_parquet_trains`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_burst_of_new_keys_trains`, `tests/cluster/input/test_input_limits.py::test_burst_of_new_keys_in_parquet_trains`
 
 With 15 million distinct keys in one unit, its keys and updates exceeded the 240 MiB of a push, or the 256 MiB of a pull. A run is halved only down to one
 unit, so every resume paused there.

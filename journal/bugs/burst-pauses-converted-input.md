@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of resource limits
-- **Test:** `tests/cluster/test_input_limits.py::test_burst_of_long_rows_in_compressed_text_trains`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_burst_of_long_rows_in_compressed_text_trains`
 
 Positions in converted and Parquet files are rows, so a unit had 4,096 rows of any length, and 2,300 rows of 65,536 features exceeded its limit of
 2^27. The message advised `spotps convert`, which does not help.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the fixer of the input limits
-- **Test:** `tests/cluster/test_input_limits.py::test_burst_of_new_keys_in_remote_parquet_trains`, `tests/cluster/test_input_limits.py::test_custom_job_with_a_burst_of_long_rows_reads_every_row`, `tests/cluster/test_input_limits.py::test_burst_of_new_keys_beyond_the_scan_trains` (expected to fail)
+- **Test:** `tests/cluster/input/test_input_limits.py::test_burst_of_new_keys_in_remote_parquet_trains`, `tests/cluster/input/test_input_limits.py::test_custom_job_with_a_burst_of_long_rows_reads_every_row`, `tests/cluster/input/test_input_limits.py::test_burst_of_new_keys_beyond_the_scan_trains` (expected to fail)
 - **Known issue:** Consecutive rows with over 2^27 features, or about 15 million `fm` keys, in one unit pause a job if they lie beyond the planner's scan or in a custom job's `--validation`; a smaller `--unit-size` avoids it.
 
 [The scan for long rows](burst-pauses-converted-input.md) served only built-in models on local files. Elsewhere a unit had a fixed number of rows of any length.

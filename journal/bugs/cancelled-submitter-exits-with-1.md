@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_publication.py::test_submitter_reports_a_cancel_after_the_next_job_has_started`
+- **Test:** `tests/cluster/jobs/test_publication.py::test_submitter_reports_a_cancel_after_the_next_job_has_started`
 
 The job was cancelled, and another was submitted, while the first submitter was paused. It then exited with 1 and "job A has
 ended, and job B has followed it". The Kubernetes manifest retries that status, which would submit the cancelled job again.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_file_that_changes_after_it_was_read_is_an_error`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_file_that_changes_after_it_was_read_is_an_error`
 
 Versions were compared only by reads and by a resume. The resume's check now also runs during every export, and must pass before
 the model is published. It covers the sources of converted files, and bypasses the read buffer. The job stays sealed, and the

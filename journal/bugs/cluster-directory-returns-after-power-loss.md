@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** a tester
-- **Test:** `tests/cluster/test_job_end_faults.py::test_removal_of_the_local_cluster_is_durable`
+- **Test:** `tests/cluster/jobs/test_job_end_faults.py::test_removal_of_the_local_cluster_is_durable`
 
 `train` deleted `cluster/` and exited without syncing `--output`, so the last durable listing still had it. The model was durable,
 and repeating the command removed the directory again.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_identity.py::test_replicas_on_one_machine_are_under_replicated`
+- **Test:** `tests/cluster/servers/test_server_identity.py::test_replicas_on_one_machine_are_under_replicated`
 
 After a server restarted on its partner's machine, `under_replicated_shard_count` was 0 and `ready` succeeded.
 

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Servers
 - **Found by:** the developer who fixed the deletion of shards
-- **Test:** `tests/cluster/test_server_identity.py::test_nothing_commits_while_both_servers_run_on_empty_directories`
+- **Test:** `tests/cluster/servers/test_server_identity.py::test_nothing_commits_while_both_servers_run_on_empty_directories`
 
 Both servers of a shard started on empty directories, as when their volumes are not mounted, or on other servers' disks.
 They acknowledged stages, and pushes that needed no further pull were committed. When the servers returned on their own

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the input fixes
-- **Test:** `tests/cluster/test_converted_types.py::test_compressed_file_has_the_sample_of_its_text`
+- **Test:** `tests/cluster/input/test_converted_types.py::test_compressed_file_has_the_sample_of_its_text`
 
 A price that was `unknown` in the first 10% of the rows was numeric in a plain file and categorical in its gzip, and so were sorted prices.
 A version column of `1.5`, and later `2.0.1`, was refused only as gzip. The sample was 2 MB of the start and at most 0.5 MB of the rest.

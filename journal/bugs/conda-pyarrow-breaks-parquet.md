@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_client_contracts.py::test_parquet_is_read_beside_the_arrow_of_conda`
+- **Test:** `tests/cluster/clients/test_client_contracts.py::test_parquet_is_read_beside_the_arrow_of_conda`
 
 ## Findings
 

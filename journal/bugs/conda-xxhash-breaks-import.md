@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_wheel_requirements.py::test_module_needs_no_dispatch_functions_of_xxhash`
+- **Test:** `tests/cluster/deployment/test_wheel_requirements.py::test_module_needs_no_dispatch_functions_of_xxhash`
 
 As in 0.3.0, the import raised "undefined symbol: XXH3_64bits_withSeed_dispatch". conda's interpreter selects its own `libxxhash.so.0`, which lacks the
 functions that choose vector instructions at run time.

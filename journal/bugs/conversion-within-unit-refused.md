@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** a tester of the fixes
-- **Test:** `tests/cluster/test_network_state.py::test_network_is_converted_within_a_unit`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_network_is_converted_within_a_unit`
 
 PyTorch replaces a parameter's accumulator when its dtype changes, and `RowGradients` had hooked the previous one. No release had this bug.
 

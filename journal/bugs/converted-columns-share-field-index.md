@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the input fixes
-- **Test:** `tests/cluster/test_converted_types.py::test_converted_column_has_one_field_index`
+- **Test:** `tests/cluster/input/test_converted_types.py::test_converted_column_has_one_field_index`
 
 With converted files of the columns (site), (site, x) and (site, y), training gave x and y field 1, but the model's schema gave y field 2.
 `convert` merged such files, and those of (s, u) and (u, s), in the same way. The reader passed on the indexes that each file stores.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_value_spellings.py::test_rare_cell_shows_the_reading_version_of_a_converted_file`
+- **Test:** `tests/cluster/input/test_value_spellings.py::test_rare_cell_shows_the_reading_version_of_a_converted_file`
 
 A file that was converted without `--model` gave other predictions than its text with a model of 0.3.0, if it had null Criteo tokens or a rare `NA`
 among whole numbers. The versions were compared on 256 cells of each column, and not at all for Criteo.

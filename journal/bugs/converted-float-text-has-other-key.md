@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the fixes to models
-- **Test:** `tests/cluster/test_converted_float_text.py::test_converted_float_text_is_scored_as_its_text_or_refused`
+- **Test:** `tests/cluster/input/test_converted_float_text.py::test_converted_float_text_is_scored_as_its_text_or_refused`
 - **Known issue:** A model of float32 numbers above 2^24 misses their CSV text if that was converted, or if the model was also trained on converted exact identifiers. Score the Parquet files or the unconverted text.
 
 A model of the float32 values 2^30 and 2^32 scored the CSV cells `1073741800` and `4294967300` as 0.03 and 0.97, and their converted copy as 0.5, with exit

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the fixes to input
-- **Test:** `tests/cluster/test_converted_types.py::test_column_that_a_converted_file_lacks_stays_in_the_model`
+- **Test:** `tests/cluster/input/test_converted_types.py::test_column_that_a_converted_file_lacks_stays_in_the_model`
 
 The first converted file's schema replaced the model's and hid the other files'. A column that it lacked kept its weights, but `predict`
 ignored it in text, as in 0.3.0.

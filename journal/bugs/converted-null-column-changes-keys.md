@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_converted_types.py::test_model_of_converted_files_has_the_keys_of_their_text`, `test_converted_files_with_two_keys_for_one_cell_are_refused`, `test_converted_file_is_scored_as_its_text_or_refused`
+- **Test:** `tests/cluster/input/test_converted_types.py::test_model_of_converted_files_has_the_keys_of_their_text`, `test_converted_files_with_two_keys_for_one_cell_are_refused`, `test_converted_file_is_scored_as_its_text_or_refused`
 
 A column was empty in the first converted file, and had `Y`/`N` or timestamps with `T` in the second. The model scored the converted rows 0.09 and 0.91,
 and their text 0.43 and 0.47, as in 0.3.0. It stored the first file's types, although each conversion had inferred its own.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_row_weights.py::test_rate_of_a_converted_file_applies_to_text_files_only_if_given`, `tests/cluster/test_row_weights.py::test_rate_of_a_converted_validation_file_overrides_nothing`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_rate_of_a_converted_file_applies_to_text_files_only_if_given`, `tests/cluster/models/test_row_weights.py::test_rate_of_a_converted_validation_file_overrides_nothing`
 
 `--data sampled.bin unsampled.csv` published a model that predicted 0.12 of the clicks. An input has one rate,
 and `apply_binary_schema` took it from the converted file.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the fixes to input
-- **Test:** `tests/cluster/test_converted_types.py::test_two_list_separators_require_the_option`
+- **Test:** `tests/cluster/input/test_converted_types.py::test_two_list_separators_require_the_option`
 
 The model's lists were `a|b`. The next file had single elements, of which `video games` made its conversion detect a space. The new model
 then read `a|b` as one feature, as in 0.3.0.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the protocol
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_other_cluster_at_a_peer_address_is_not_joined`, `tests/cluster/test_coordinator_recovery.py::test_foreign_disk_joins_both_peers_and_keeps_its_log`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_other_cluster_at_a_peer_address_is_not_joined`, `tests/cluster/coordinators/test_coordinator_recovery.py::test_foreign_disk_joins_both_peers_and_keeps_its_log`
 
 After a power loss, one coordinator's address belonged to a second cluster for a few seconds. The other two joined that
 cluster's etcd and deleted their logs, and later outvoted the third. Any initialized etcd with a quorum was accepted.
@@ -17,7 +17,7 @@ serve one cluster; its log is then renamed to `retained-member-*`. The check for
 Two clusters with identical `--coordinators` cannot be told apart by a coordinator with an empty disk. Servers and
 workers compare [an ID in the log](other-cluster-stops-servers-and-workers.md).
 
-`tests/cluster/test_coordinator_fault_mix.py` mixes this fault with restarts, late imports and empty, old and damaged disks. Its
+`tests/cluster/coordinators/test_coordinator_fault_mix.py` mixes this fault with restarts, late imports and empty, old and damaged disks. Its
 first version passed on 0.3.0: the other cluster had one voter, and a restart discarded the late import before it was flushed.
 
 **Cost:** a tiny job took 0.87 to 0.90 s, against 0.74 to 0.90 s with 0.3.0 (three runs each, on a loaded machine).

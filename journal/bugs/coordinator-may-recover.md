@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of upgrades
-- **Test:** `tests/cluster/test_coordinator_health.py::test_recover_requires_an_operator_and_a_silent_machine`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_recover_requires_an_operator_and_a_silent_machine`
 
 The membership port excluded workers and servers, by closing the connection, and accepted any request from the other
 roles.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the coordinators
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_damaged_database_is_not_the_seed`, `tests/cluster/test_coordinator_recovery.py::test_member_with_a_damaged_database_is_replaced_when_another_joins`, `tests/unit/coordinator/stored_values_test.cc`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_damaged_database_is_not_the_seed`, `tests/cluster/coordinators/test_coordinator_recovery.py::test_member_with_a_damaged_database_is_replaced_when_another_joins`, `tests/unit/coordinator/stored_values_test.cc`
 
 One bit of a batch flipped in one member's database, for which etcd has no checksums. That log was the seed, the others
 deleted theirs, and all coordinators exited at every start.

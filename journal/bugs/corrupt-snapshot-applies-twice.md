@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the coordinators
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_damaged_database_is_not_the_seed`, `tests/unit/coordinator/stored_values_test.cc`, `tests/unit/submit/commit_history_test.cc`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_damaged_database_is_not_the_seed`, `tests/unit/coordinator/stored_values_test.cc`, `tests/unit/submit/commit_history_test.cc`
 
 A bit of `min_clock` flipped in the snapshot of the seed. Four clocks ran again, and the model was published with exit
 status 0. The hash chain covered only batches, and the last check compared the history with a count from the same

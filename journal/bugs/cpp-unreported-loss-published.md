@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** a fixer of regressions, from a lead
-- **Test:** `tests/cluster/test_cpp_validation.py::test_model_is_rejected_if_units_report_only_an_example_count`
+- **Test:** `tests/cluster/clients/test_cpp_validation.py::test_model_is_rejected_if_units_report_only_an_example_count`
 
 A regression from [zero-validation-loss-rejected](zero-validation-loss-rejected.md). A worker whose units call
 `set_metrics({.example_count = 100})` published with `"validation_loss": 0.0`, because `UnitMetrics::has_loss` defaulted to true.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_returning_log_that_is_not_longer_stops_no_member`, `tests/cluster/test_unmounted_disks.py::test_coordinator_with_more_commits_may_die_during_log_comparison`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_returning_log_that_is_not_longer_stops_no_member`, `tests/cluster/coordinators/test_unmounted_disks.py::test_coordinator_with_more_commits_may_die_during_log_comparison`
 
 Coordinator 0 returned with its earlier disk to a provisional branch without new work, and was killed after its peers logged
 "stopping this member". No coordinator was active after 65 s: "all coordinators are required". It showed in 2 of 2 runs.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_input_limits.py::test_custom_worker_on_shuffled_parquet_stays_near_the_input_memory`, `tests/cluster/test_input_limits.py::test_custom_worker_on_shuffled_parquet_survives_a_data_limit`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_custom_worker_on_shuffled_parquet_stays_near_the_input_memory`, `tests/cluster/input/test_input_limits.py::test_custom_worker_on_shuffled_parquet_survives_a_data_limit`
 
 With a budget of 250 MiB, a Python worker's memory grew by 675 to 992 MiB. A shuffled source stored 4 bytes of field index for each feature, which the
 estimate of 10 bytes omits. More important, sources and runs are allocated by different threads, and each thread's arena retained what was freed in it.

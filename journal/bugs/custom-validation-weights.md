@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_custom_validation.py::test_row_weights_count_between_validation_units`
+- **Test:** `tests/cluster/clients/test_custom_validation.py::test_row_weights_count_between_validation_units`
 
 With two segments of weights 1 and 20, `validation_loss` was 0.674 instead of 0.583. `set_loss` scaled each unit's weights to a
 mean of 1, and the report divided by the row count.

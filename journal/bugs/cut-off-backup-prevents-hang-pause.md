@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Reassignment
 - **Found by:** the tester of the core
-- **Test:** `tests/unit/scheduler/faulty_workers_test.cc::BackupThatReachesNoServerPreventsNoPauseForAHungUnit`, `tests/cluster/test_reassignment.py::test_cut_off_backup_of_a_worker_with_commits_prevents_no_pause`, `tests/unit/scheduler/faulty_workers_test.cc::CutOffBackupDelaysThePauseOnlyIfNoWorkerReachesTheServers`
+- **Test:** `tests/unit/scheduler/faulty_workers_test.cc::BackupThatReachesNoServerPreventsNoPauseForAHungUnit`, `tests/cluster/input/test_reassignment.py::test_cut_off_backup_of_a_worker_with_commits_prevents_no_pause`, `tests/unit/scheduler/faulty_workers_test.cc::CutOffBackupDelaysThePauseOnlyIfNoWorkerReachesTheServers`
 
 A unit hung two workers, and its backup went to a third behind a firewall. The job never paused, because it waited for that attempt to
 hang too. [The earlier fix](unreachable-worker-prevents-hang-pause.md) covered only such a worker's other units.

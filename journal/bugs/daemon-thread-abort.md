@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_worker_process.py::test_process_exits_while_daemon_threads_are_in_blocking_calls`
+- **Test:** `tests/cluster/clients/test_worker_process.py::test_process_exits_while_daemon_threads_are_in_blocking_calls`
 
 The process ended with "terminate called without an active exception". An exiting interpreter ends a thread that asks for the GIL
 with `pthread_exit`, whose unwinding reached the destructor of pybind11's guard. All calls of the module, and the check for

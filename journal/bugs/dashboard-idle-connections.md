@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of upgrades
-- **Test:** `tests/cluster/test_coordinator_health.py::test_idle_connections_do_not_delay_the_metrics`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_idle_connections_do_not_delay_the_metrics`
 
 Each of 500 idle connections held one of 64 threads for 2 s, and a scrape waited 14 s behind them.
 

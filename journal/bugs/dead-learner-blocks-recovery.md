@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_etcd_membership.py::test_recovery_continues_without_a_coordinator_that_dies_as_a_learner`
+- **Test:** `tests/cluster/coordinators/test_etcd_membership.py::test_recovery_continues_without_a_coordinator_that_dies_as_a_learner`
 - **Known issue:** If a coordinator dies while it joins a recovery without a quorum, the other two wait until it restarts or `spotps recover --lost` names it.
 
 After a power loss, the first coordinator to join the seed was killed before its promotion. Nothing committed for 90 s, and nothing was

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes for row weights
-- **Test:** `tests/cluster/test_row_weights.py::test_decaying_weights_do_not_raise_the_learning_rate`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_decaying_weights_do_not_raise_the_learning_rate`
 
 The search held out the last tenth of the rows, which had most of the weight. Its trials thus trained on much lighter rows than the job, and chose rates up to ten times too high.
 

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_input_consistency.py::test_typed_number_fits_a_column_with_decimal_commas`
+- **Test:** `tests/cluster/input/test_input_consistency.py::test_typed_number_fits_a_column_with_decimal_commas`
 
 ## Findings
 

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** a tester of the fixes
-- **Test:** `tests/cluster/test_network_state.py::test_gradients_can_be_deep_copied`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_gradients_can_be_deep_copied`
 
 The gradient's `zero_` attribute referred to `RowGradients`, which has a lock. No release had this bug.
 

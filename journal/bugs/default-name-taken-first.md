@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the developer who added recorded server names
-- **Test:** `tests/cluster/test_server_identity.py::test_moved_server_joins_after_a_new_server_has_taken_its_default_name`
+- **Test:** `tests/cluster/servers/test_server_identity.py::test_moved_server_joins_after_a_new_server_has_taken_its_default_name`
 
 A server without `--name` keeps its first address as its name. If it stopped during a job, and a new server started at that
 address before it returned elsewhere, the new one counted as the same server on an empty disk. The returning one could not

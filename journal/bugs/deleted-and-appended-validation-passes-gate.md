@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_appended_validation_file_does_not_hide_a_deleted_one` (expected to fail)
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_appended_validation_file_does_not_hide_a_deleted_one` (expected to fail)
 - **Known issue:** If some files of `--validation` are deleted and every other is appended to or touched before a repeated command exports the job, the model is judged on the remaining rows.
 
 A job was sealed, one of two validation files was deleted, and the other gained two rows. A model that the gate rejects on 1,600 rows was published on 202.

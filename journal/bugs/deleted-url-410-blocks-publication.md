@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_running_submitter_publishes_after_its_url_is_deleted`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_running_submitter_publishes_after_its_url_is_deleted`
 
 The check of the input before publishing took only 404, or a refused signature, for a deleted file. The submitter exited with 1, and the
 job stayed sealed. No release has that check.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the review of the journal
-- **Test:** `tests/cluster/test_input_verification.py::test_partition_of_a_delta_table_with_an_unlistable_root_is_refused`
+- **Test:** `tests/cluster/input/test_input_verification.py::test_partition_of_a_delta_table_with_an_unlistable_root_is_refused`
 - **Known issue:** If its root may not be listed, a partition of a Delta Lake table whose log may not be read, or of an Iceberg table without readable metadata of a Hadoop catalog, is read with its deleted rows.
 
 Reproduced with a mock whose policy allows listing only the partition. A denied listing counted as "no table".

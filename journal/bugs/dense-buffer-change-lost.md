@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_dense_state.py::test_concurrent_changes_of_buffers_are_whole_and_independent`
+- **Test:** `tests/cluster/clients/test_dense_state.py::test_concurrent_changes_of_buffers_are_whole_and_independent`
 
 With two units in flight, each using its own BatchNorm layer, one layer was published with its constructor's statistics after 10
 saved pushes. Buffers share rows, and a unit assigned every row in which anything had changed.

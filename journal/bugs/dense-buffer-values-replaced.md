@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_dense_state.py::test_buffers_keep_every_value`
+- **Test:** `tests/cluster/clients/test_dense_state.py::test_buffers_keep_every_value`
 
 A mask of `finfo(float32).min` came back as `-inf`, and the module's output as NaN. Tables hold only finite values, and 2^127
 stood for infinity. A float64 buffer was rounded, and NaN refused.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients and reassignment
-- **Test:** `tests/cluster/test_dense_buffer_size.py::test_float64_buffer_that_release_0_3_stored_still_fits`, `tests/cluster/test_dense_buffer_size.py::test_first_unit_changes_a_large_float64_buffer`
+- **Test:** `tests/cluster/clients/test_dense_buffer_size.py::test_float64_buffer_that_release_0_3_stored_still_fits`, `tests/cluster/clients/test_dense_buffer_size.py::test_first_unit_changes_a_large_float64_buffer`
 
 A regression from version 3 of the format, which stored float64 exactly, byte by byte; version 2 rounded it to 4 bytes. With a
 buffer of 8,000,000 values the first unit raised `ValueError` for 256,038,496 bytes of updates. The same module trains with 0.3.0,

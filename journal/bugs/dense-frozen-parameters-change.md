@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_dense_state.py::test_frozen_parameter_beside_a_trained_one_does_not_change`
+- **Test:** `tests/cluster/clients/test_dense_state.py::test_frozen_parameter_beside_a_trained_one_does_not_change`
 
 A frozen weight beside a trained bias moved by up to 1.9 in a `muon` warm start, less with `adam`, and with `ftrl` and `l1` even
 in a cold start. Weight and bias form one matrix, which stepped along the loaded momentum if any of its values had a gradient.

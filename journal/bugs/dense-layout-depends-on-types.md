@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_dense_state.py::test_loading_depends_only_on_names_and_shapes`
+- **Test:** `tests/cluster/clients/test_dense_state.py::test_loading_depends_only_on_names_and_shapes`
 
 `attach_model` on a scripted copy of the module gave wrong values in every tensor. The positions depended on the submodules'
 classes and on the buffers' types, and the header covered only names and shapes.

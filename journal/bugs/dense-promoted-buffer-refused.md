@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_dense_state.py::test_promoted_buffer_is_rounded_to_its_stored_type`
+- **Test:** `tests/cluster/clients/test_dense_state.py::test_promoted_buffer_is_rounded_to_its_stored_type`
 
 `self.mean = 0.9 * self.mean + 0.1 * float64_tensor` raised `ValueError`, where 0.3.0 rounded and trained. [The check that a value fits
 the stored type](dense-buffer-values-replaced.md) required equality. No release had this bug.

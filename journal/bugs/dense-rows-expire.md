@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_dense_state.py::test_constant_rows_do_not_expire_if_the_first_unit_skips_the_module`
+- **Test:** `tests/cluster/clients/test_dense_state.py::test_constant_rows_do_not_expire_if_the_first_unit_skips_the_module`
 
 A model was published with 1 of its 8 rows, and `attach_model` took it for version 1 without an error. Only the unit of partition
 0 and clock 0 renewed the constant rows, and it may be empty or skip the module.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_dense_state.py::test_stored_zeros_replace_the_initial_values`
+- **Test:** `tests/cluster/clients/test_dense_state.py::test_stored_zeros_replace_the_initial_values`
 
 A counter that had reached 0 started again from its constructor's value every night. Because a pull may return only some shards'
 rows of the first commit, `Dense` took a row of zeros in the first clocks for an absent one. That also missed absent rows with

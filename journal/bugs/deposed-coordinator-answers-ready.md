@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_coordinator_health.py::test_deposed_coordinator_sends_no_status_after_a_pause`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_deposed_coordinator_sends_no_status_after_a_pause`
 
 A paused coordinator continued after a takeover, and answered from its old state. A status was the only reply without a
 proof of leadership.

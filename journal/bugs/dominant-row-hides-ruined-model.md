@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the developer of [the fix for one huge weight](one-huge-weight-ruins-model.md)
-- **Test:** `tests/cluster/test_row_weights.py::test_huge_validation_weights_do_not_hide_a_ruined_model` (expected to fail)
+- **Test:** `tests/cluster/models/test_row_weights.py::test_huge_validation_weights_do_not_hide_a_ruined_model` (expected to fail)
 - **Known issue:** If a few validation rows have most of the weight, the quality gate's noise margin is so wide that it can publish a ruined model; `--max-validation-loss` still applies.
 
 A model that was trained on inverted labels was published with a validation log-loss of 1.87, against the constant's 0.011. One of the 10,000 validation rows had the

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes to the quality gate
-- **Test:** `tests/cluster/test_row_weights.py::test_a_few_heavy_validation_rows_do_not_reject_a_sound_model`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_a_few_heavy_validation_rows_do_not_reject_a_sound_model`
 
 One row in 1,000 had the weight 1,000 and a click rate of 0.2; the others had 0.02. A model that was trained on 1,000,000 such rows was rejected on 7 of 30 samples of 5,000 validation rows
 of the same distribution. No release had this bug.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_upgrade.py::test_workers_wait_until_submit_converts_the_job`
+- **Test:** `tests/cluster/jobs/test_upgrade.py::test_workers_wait_until_submit_converts_the_job`
 
 Servers host no such job until `submit` has converted it, but the coordinator accepted a drain, which then waited without a reason.
 

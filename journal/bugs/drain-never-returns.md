@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_drain.py::test_drain_of_an_evicted_server_returns`
+- **Test:** `tests/cluster/servers/test_server_drain.py::test_drain_of_an_evicted_server_returns`
 
 The status replaced the state `drained` by `evicted`, and the command waits for `drained`.
 

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_drain.py::test_drain_in_a_sealed_job_moves_the_replicas`
+- **Test:** `tests/cluster/servers/test_server_drain.py::test_drain_in_a_sealed_job_moves_the_replicas`
 
 Only rebalancing moves replicas off a draining server, and it did nothing after the seal. It now runs in a sealed job
 while a draining server has replicas.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the fixes to servers
-- **Test:** `tests/cluster/test_server_drain.py::test_drain_that_loses_its_target_fails_with_the_reason`
+- **Test:** `tests/cluster/servers/test_server_drain.py::test_drain_that_loses_its_target_fails_with_the_reason`
 
 One of three servers was drained, and another died before its copies were synced. The remaining machines were counted only at the request.
 

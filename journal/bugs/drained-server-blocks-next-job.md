@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the fixes to the commit log and the servers
-- **Test:** `tests/cluster/test_faults_after_maintenance.py::test_job_starts_on_a_drained_server_while_one_machine_is_down`
+- **Test:** `tests/cluster/coordinators/test_faults_after_maintenance.py::test_job_starts_on_a_drained_server_while_one_machine_is_down`
 
 - **Promise:** a job starts while one machine is down.
 - **Trigger:** one of three servers is drained and keeps running. The job ends, another server dies, and the next job is submitted.

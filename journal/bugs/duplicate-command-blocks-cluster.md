@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_publication.py::test_duplicate_command_trains_once`
+- **Test:** `tests/cluster/jobs/test_publication.py::test_duplicate_command_trains_once`
 
 A command looked for the model only before its planning. It now looks again once the cluster has said that its last job has ended.
 If a duplicate job is submitted all the same, for example on another cluster, its command exits with 1, and the repeated command

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes to jobs, input and models
-- **Test:** `tests/cluster/test_searched_rates.py::test_duplicated_rows_do_not_raise_learning_rate`
+- **Test:** `tests/cluster/models/test_searched_rates.py::test_duplicated_rows_do_not_raise_learning_rate`
 
 A regression from the fix for [rare keys](search-ignores-rare-keys.md). With a request ID and 3.3% repeated rows,
 the rate rose from 0.20 to 1.92, and the loss by 5.1%. The equal residuals of two copies looked like the signal of

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_torch.py::test_embedding_counts_every_occurrence_for_admission`
+- **Test:** `tests/cluster/clients/test_torch.py::test_embedding_counts_every_occurrence_for_admission`
 
 IDs that occurred 100 times in one unit were not admitted at `--admission-count 5`, because the module removed duplicates before
 the client counted. `Embedding` and `FieldEmbedding` now pass the counts of every key that is not in the unit's examples. Keys of

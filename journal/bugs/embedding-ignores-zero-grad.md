@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_network_state.py::test_embedding_has_the_gradient_of_a_local_one`, `tests/cluster/test_network_state.py::test_assigned_gradient_of_an_embedding_is_refused`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_embedding_has_the_gradient_of_a_local_one`, `tests/cluster/clients/test_network_state.py::test_assigned_gradient_of_an_embedding_is_refused`
 
 An embedding pushed gradients that `zero_grad()` had discarded, and stayed untrained under `backward(inputs=parameters)`. Its gradients accumulated in
 tensors that are not among `parameters()`.

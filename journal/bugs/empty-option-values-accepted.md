@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_command_options.py::test_empty_value_is_refused`
+- **Test:** `tests/cluster/jobs/test_command_options.py::test_empty_value_is_refused`
 
 With an unset shell variable, `--init-model "$PREVIOUS"` published a model without the earlier nights. `--weight-column ''` dropped the
 weights, and CLI11 converted an empty number to 0. Only `--job-id` and the entries of `--config` were checked.

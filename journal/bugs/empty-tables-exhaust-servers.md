@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the limits
-- **Test:** `tests/cluster/test_server_memory.py::test_empty_tables_take_no_memory`
+- **Test:** `tests/cluster/servers/test_server_memory.py::test_empty_tables_take_no_memory`
 
 A job of 10 parameters in 4,096 tables and 4,096 shards aborted servers with 3 GiB. Each pair of a table and a shard
 took 1.3 KB from the start.

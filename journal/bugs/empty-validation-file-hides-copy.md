@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_validation_file_without_rows_does_not_hide_the_copy` (expected to fail)
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_validation_file_without_rows_does_not_hide_the_copy` (expected to fail)
 - **Known issue:** If files of a sealed job's `--validation` are deleted and the others have no rows, the repeated command exits with 1 although their copy exists; deleting the others too avoids it.
 
 A job was sealed, and one of two validation files was deleted. The other had only a header. Nothing was lost.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_input_identity.py::test_partitions_in_encoded_urls_have_the_local_keys`
+- **Test:** `tests/cluster/input/test_input_identity.py::test_partitions_in_encoded_urls_have_the_local_keys`
 
 The encoded URL was searched for `=`, and decoded once. A presigned URL has `%3D`, and the escapes of a directory
 such as `hour=10%3A00` are escaped again. Each directory of an HTTP URL is now decoded first. Models of reading

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the core fixes
-- **Test:** `tests/cluster/test_mixed_etcd_rejoin.py::test_stale_log_does_not_replace_logs_that_need_a_later_etcd`
+- **Test:** `tests/cluster/coordinators/test_mixed_etcd_rejoin.py::test_stale_log_does_not_replace_logs_that_need_a_later_etcd`
 
 etcd 3.4 refuses a directory whose cluster version is 3.5, and the inspection took that for corruption. The third coordinator's
 stale log became the seed, and 28 of 130 acknowledged pushes remained. Release 0.3.0 does the same.

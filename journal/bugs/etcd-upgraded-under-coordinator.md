@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the commit log and the servers
-- **Test:** `tests/cluster/test_faults_after_maintenance.py::test_recovery_uses_the_version_of_the_installed_etcd`
+- **Test:** `tests/cluster/coordinators/test_faults_after_maintenance.py::test_recovery_uses_the_version_of_the_installed_etcd`
 
 - **Promise:** after the loss of two coordinators, the job continues once all three run.
 - **Trigger:** the first machine's etcd executable is replaced by 3.5, as a package upgrade does. Before its coordinator is restarted, the other

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the last fixes
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_job_resumes_without_an_exited_server_that_has_no_replica`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_job_resumes_without_an_exited_server_that_has_no_replica`
 
 After the loss of two coordinator disks, the remaining log had every commit, but not a later server. Since
 [its checkpoints are verified](branch-overwrites-newer-checkpoints.md), that server reports a conflict and exits, and `resume_job`

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_job_end_faults.py::test_export_skips_a_process_with_other_credentials_at_a_lost_address`
+- **Test:** `tests/cluster/jobs/test_job_end_faults.py::test_export_skips_a_process_with_other_credentials_at_a_lost_address`
 
 A job was sealed on two servers. One was killed, and a server of another cluster took its address. `submit` exited with "certificate
 verify failed" each time, as in release 0.3.0, although the other server had every shard. A rejected handshake counted as a permanent error.

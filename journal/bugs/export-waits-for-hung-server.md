@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_drain.py::test_export_copies_the_shards_of_a_server_whose_writes_hang`
+- **Test:** `tests/cluster/servers/test_server_drain.py::test_export_copies_the_shards_of_a_server_whose_writes_hang`
 
 With `fdatasync` blocked in one server of a sealed job, `submit` waited without a message. The server answered "not
 ended" whether or not its uploads advanced.

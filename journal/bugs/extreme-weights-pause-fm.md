@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes to models
-- **Test:** `tests/cluster/test_row_weights.py::test_fm_trains_if_a_few_rows_have_all_the_weight`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_fm_trains_if_a_few_rows_have_all_the_weight`
 
 0.1% of the rows had 1e30 times the others' weight, and the job paused as diverged. 0.3.0 published a model. The scale of the weights ignores
 their highest tenth, so those rows had the largest scaled weight, 1e12.

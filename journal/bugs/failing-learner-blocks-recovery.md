@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/test_name_resolution.py::test_recovery_continues_without_a_member_whose_lookups_fail`
+- **Test:** `tests/cluster/coordinators/test_name_resolution.py::test_recovery_continues_without_a_member_whose_lookups_fail`
 - **Known issue:** If name lookups fail on the first of `--coordinators` and a second one restarts, nothing commits until the lookups work again.
 
 The two healthy coordinators had no quorum within 20 s in 6 of 7 runs. All members voted 3 s after the lookups worked, and nothing was lost. With failing

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to jobs
-- **Test:** `tests/cluster/test_published_jobs_end.py::test_exporting_submitter_keeps_its_lease_across_a_failover`
+- **Test:** `tests/cluster/jobs/test_published_jobs_end.py::test_exporting_submitter_keeps_its_lease_across_a_failover`
 - **Known issue:** Within 5 s of a coordinator's restart, repeating a published command can end the export of that job to another `--output`, which exits with 1.
 
 A remaining case of [the repeated command](published-command-ends-attached-job.md), in 1 of 9 runs, and in 4 of 5 with eight repetitions at once. The published model is intact.

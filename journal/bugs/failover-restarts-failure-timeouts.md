@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** a reading of the journal (K31)
-- **Test:** `tests/cluster/test_reassignment.py::test_unit_that_hangs_through_a_failover_pauses_the_job`, `tests/unit/scheduler/scheduler_checkpoint_test.cc::FailureCountContinuesAfterAFailover`
+- **Test:** `tests/cluster/input/test_reassignment.py::test_unit_that_hangs_through_a_failover_pauses_the_job`, `tests/unit/scheduler/scheduler_checkpoint_test.cc::FailureCountContinuesAfterAFailover`
 
 `FailurePolicy` kept its evidence in memory, so the next coordinator counted an outage from zero. The
 [checkpoint](known-overlapping-faults.md) in each counters record now has the failing time and the counts of failures

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** a tester of the fixes
-- **Test:** `tests/cluster/test_row_weights.py::test_three_huge_weights_do_not_degrade_the_initial_model` (expected to fail)
+- **Test:** `tests/cluster/models/test_row_weights.py::test_three_huge_weights_do_not_degrade_the_initial_model` (expected to fail)
 - **Known issue:** If a few rows have nearly all the weight of a small input, a warm start can raise the model's log-loss by 4%.
 
 A night of weight 1 was followed by one with the weight 1,000 or 1e6 in 0.1% of its 2,000 to 30,000 rows. Of 48 such pairs, 45 ended within 0.5% of tuned sequential AdaGrad's unweighted held-out

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_input_identity.py::test_file_with_several_paths_is_read_once`
+- **Test:** `tests/cluster/input/test_input_identity.py::test_file_with_several_paths_is_read_once`
 
 Duplicates were removed by the text of the path, so a link `latest` or a `./` doubled a day. A local file is now
 identified by its device and inode, with its size and time as a guard against file systems that reuse inodes. Of

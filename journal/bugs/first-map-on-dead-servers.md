@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_server_changes.py::test_job_starts_without_servers_that_have_just_become_silent`
+- **Test:** `tests/cluster/servers/test_server_changes.py::test_job_starts_without_servers_that_have_just_become_silent`
 
 Two of five servers lost power 1 s before `submit`. After 45 s the job still waited for 3 of 30 shards "that have no intact copy",
 although they had never had a row. Release 0.3.0 waits too.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** a tester of the fixes
-- **Test:** `tests/cluster/test_network_state.py::test_saved_float16_gradients_are_restored`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_saved_float16_gradients_are_restored`
 
 The placeholder's gradient of 1e-18 is 0 in float16, so it had [no direction](restored-gradients-lose-rows.md). No release had this bug.
 

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_exported_values.py::test_model_of_large_floats_reads_their_shortest_text`, `tests/cluster/test_exported_values.py::test_model_of_the_shortest_text_reads_large_floats`
+- **Test:** `tests/cluster/input/test_exported_values.py::test_model_of_large_floats_reads_their_shortest_text`, `tests/cluster/input/test_exported_values.py::test_model_of_the_shortest_text_reads_large_floats`
 - **Known issue:** A model that was trained on the CSV text of float32 numbers above 2^24 may not find their keys in Parquet; train on the Parquet files.
 
 The float 2^30 has the key of `1073741824`, but CSV writers print its shortest text, `1073741800` or `1.0737418e+09`. A model of the Parquet file found no

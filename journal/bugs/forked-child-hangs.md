@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_worker_process.py::test_forked_child_drops_the_objects_of_its_parent`
+- **Test:** `tests/cluster/clients/test_worker_process.py::test_forked_child_drops_the_objects_of_its_parent`
 
 A child that rebound the inherited loop variable aborted, and one that left the inherited `with` block hung. Destructors and
 `finish` posted to and joined threads that a child does not have.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_network_state.py::test_frozen_embedding_keeps_the_rows_that_it_reads`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_frozen_embedding_keeps_the_rows_that_it_reads`
 
 Two warm starts that trained only the head published 0 of 64 rows, although every unit read them. Only an update renews a row, and since
 [freezing works](frozen-embedding-is-trained.md), a frozen module sent none. A module that runs only under `no_grad` had this in 0.3.0 too.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_network_state.py::test_frozen_embedding_stores_the_initial_values_of_admitted_keys`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_frozen_embedding_stores_the_initial_values_of_admitted_keys`
 
 The loss was 0.0000 in training and 0.258 after `attach_model`. A pull gives an absent key its initial values, but only an update stores them.
 

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients and models
-- **Test:** `tests/cluster/test_frozen_embedding.py::test_embedding_is_trained_only_while_it_requires_gradients`
+- **Test:** `tests/cluster/clients/test_frozen_embedding.py::test_embedding_is_trained_only_while_it_requires_gradients`
 
 A warm start trained the rows of an embedding after `embedding.requires_grad_(False)`. PyTorch's method visits only parameters,
 and a sparse module had none. Overriding the method missed a parent's call and a loop over `parameters()`.

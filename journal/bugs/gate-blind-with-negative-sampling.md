@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_row_weights.py::test_gate_rejects_a_ruined_model_at_a_low_sampling_rate`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_gate_rejects_a_ruined_model_at_a_low_sampling_rate`
 
 At a rate of 0.001, a model that was 23 standard errors worse than the constant was published.
 

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_validation_figures.py::test_sound_model_is_published_if_its_clicks_have_their_own_file`
+- **Test:** `tests/cluster/models/test_validation_figures.py::test_sound_model_is_published_if_its_clicks_have_their_own_file`
 
 With 413 clicks in one file and 3 million non-clicks in another, the gate's probes of consecutive rows had
 seven times the input's click rate, or no click. It took the best constant and the standard error from them as

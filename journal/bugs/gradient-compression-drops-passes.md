@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/test_row_gradients.py::test_compression_of_gradients_discards_no_backward_pass`
+- **Test:** `tests/cluster/clients/test_row_gradients.py::test_compression_of_gradients_discards_no_backward_pass`
 
 A loop that kept the top 1% of each gradient pushed 2 of 8 passes, and a sum of float16 copies only the last. No release had this bug:
 [a flag](backward-after-restore-pushes-discarded-gradient.md) that the program had erased counted as a discarded pass.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the property test of random tables
-- **Test:** `tests/cluster/test_random_tables.py::test_every_encoding_of_a_table_is_read_alike`
+- **Test:** `tests/cluster/input/test_random_tables.py::test_every_encoding_of_a_table_is_read_alike`
 
 With `--columns`, the separator was detected from the first line, which had none, so a tab was assumed. The options that the error named did not help
 (seed 131).

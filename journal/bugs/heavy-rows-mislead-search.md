@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_row_weights.py::test_negligible_rows_do_not_change_the_loss`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_negligible_rows_do_not_change_the_loss`
 
 If 5% of 60,000 rows had 1,000 times the others' weight, the log-loss was 2% to 10% above 0.3.0's, and on 20,000 rows up to 19%. [The cap on the weights](heavy-tailed-weights-underfit.md)
 made the scale that of the light rows, so a key's first heavy rows took full steps. The search did not see that, because [its limit on a row's share](one-huge-weight-ruins-model.md)

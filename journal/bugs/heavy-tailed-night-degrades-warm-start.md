@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes for row weights
-- **Test:** `tests/cluster/test_row_weights.py::test_heavy_tailed_weights_do_not_degrade_the_initial_model`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_heavy_tailed_weights_do_not_degrade_the_initial_model`
 
 [The ratio that rescales inherited accumulators](weight-scale-jumps-between-nights.md) was a geometric mean over groups of 512 rows. Most groups had no heavy row, so
 those rows still dwarfed the accumulators and each took a full step. No release had this bug.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_row_weights.py::test_a_few_heavy_rows_do_not_slow_the_others`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_a_few_heavy_rows_do_not_slow_the_others`
 
 With inverse-propensity weights the log-loss was 0.4665, against 0.4449 for sequential AdaGrad. The few
 largest weights set `weight_scale`, so a typical row's gradient was far below the initial accumulator.

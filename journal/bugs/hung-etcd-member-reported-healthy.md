@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the deployment
-- **Test:** `tests/cluster/test_coordinator_health.py::test_hung_etcd_member_is_reported_and_replaced`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_hung_etcd_member_is_reported_and_replaced`
 
 A standby's etcd was stopped for 60 s, and three coordinators still counted as live, because only their pings were
 counted.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the testers of the operator's tools and of the core
-- **Test:** `tests/cluster/test_command_identity.py::test_submitter_gives_up_on_an_output_whose_writes_hang`, `tests/cluster/test_command_identity.py::test_submitter_gives_up_on_a_frozen_output` (expected to fail)
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_submitter_gives_up_on_an_output_whose_writes_hang`, `tests/cluster/jobs/test_command_identity.py::test_submitter_gives_up_on_a_frozen_output` (expected to fail)
 - **Known issue:** If `--output` is frozen or on a hung FUSE mount, `submit` prints its error after `--outage-timeout-seconds`, but Linux ends the process only once the file system answers.
 
 The export made blocking system calls on the command's thread, and printed nothing, as in release 0.3.0.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_hung_server_eviction.py::test_hung_server_of_a_sealed_job_is_evicted`
+- **Test:** `tests/cluster/servers/test_hung_server_eviction.py::test_hung_server_of_a_sealed_job_is_evicted`
 
 Another server was lost, and the hung one received replicas that it could never sync. Only busy workers' reports led to an eviction.
 

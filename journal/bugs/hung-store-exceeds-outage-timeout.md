@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_publication.py::test_submitter_waits_for_a_hung_store_only_for_its_outage_timeout`, `test_submitter_spends_one_outage_timeout_on_consecutive_requests`
+- **Test:** `tests/cluster/jobs/test_publication.py::test_submitter_waits_for_a_hung_store_only_for_its_outage_timeout`, `test_submitter_spends_one_outage_timeout_on_consecutive_requests`
 - **Known issue:** `--outage-timeout-seconds` applies to each request to a store, and is checked only between its attempts. With 5 s, `submit` can take 60 s to give up on a hung store.
 
 A store accepted requests and never answered. With a timeout of 5 s, `submit` exited after 25 s if a read hung, and after 60 s if the write probe did, as in

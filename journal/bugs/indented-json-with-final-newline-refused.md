@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the fixes to input
-- **Test:** `tests/cluster/test_multiline_cells.py::test_indented_json_cell_is_one_row_without_labels`
+- **Test:** `tests/cluster/input/test_multiline_cells.py::test_indented_json_cell_is_one_row_without_labels`
 
 [The exception for indented JSON](unlabeled-indented-json-refused.md) required the bracket to be the cell's last byte. Release 0.3.0 scores these files.
 

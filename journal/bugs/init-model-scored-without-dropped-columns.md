@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_validation_figures.py::test_init_model_is_scored_with_the_columns_that_the_job_drops`
+- **Test:** `tests/cluster/models/test_validation_figures.py::test_init_model_is_scored_with_the_columns_that_the_job_drops`
 
 `--feature-columns` dropped three of four columns. The new model lost 0.77 of the gain and was published,
 because `--init-model` was scored on the job's columns alone.

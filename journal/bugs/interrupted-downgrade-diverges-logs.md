@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_upgraded_log_that_an_earlier_release_has_copied_does_not_diverge`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_upgraded_log_that_an_earlier_release_has_copied_does_not_diverge`
 
 All three coordinators started as 0.3.0 on upgraded directories, and were stopped once the second etcd member had joined. Started
 with the current release again, they waited with "the etcd logs have diverged". It showed in 3 of 3 runs.

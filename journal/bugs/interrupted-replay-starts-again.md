@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** `large_updates` of `tools/check-history`
-- **Test:** `tests/cluster/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate` (expected to fail)
+- **Test:** `tests/cluster/servers/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate` (expected to fail)
 - **Known issue:** If all servers keep being killed before they have replayed their WAL, nothing commits until the kills end. A restart with a large WAL takes about 1.4 times as long as in 0.3.0; a lower `--checkpoint-interval-ms` shortens the WAL.
 
 The scenario kills all four servers every 4.1 s. At 6a26d0f6, three concurrent clusters on 5 cores of an overloaded machine all missed its limit of 10 s:

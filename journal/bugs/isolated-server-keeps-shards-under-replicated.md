@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_server_changes.py::test_server_that_cannot_reach_its_peers_leaves_the_shards_replicated`
+- **Test:** `tests/cluster/servers/test_server_changes.py::test_server_that_cannot_reach_its_peers_leaves_the_shards_replicated`
 
 A fourth server joined a job while its connections to the other servers were dropped. From 30 to 60 s later, shards were
 under-replicated in 30 and in 29 of 30 samples, and in none without the cut. `status` called the server live and gave no

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the review of the fixes to the commit log
-- **Test:** `tests/cluster/test_etcd_limits.py::test_job_beyond_a_limit_is_refused`
+- **Test:** `tests/cluster/coordinators/test_etcd_limits.py::test_job_beyond_a_limit_is_refused`
 
 A job whose history could never fit etcd's quota ran until it paused at 1.5 GiB. It is now refused at its submission if
 even the shortest encoding exceeds 2 GiB. A job that may fit is accepted, and pauses if it does not. Unfinished jobs of

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** a review of the journal
-- **Test:** `tests/cluster/test_input_limits.py::test_list_that_is_joined_by_a_character_of_its_elements_is_refused`, `tests/cluster/test_input_limits.py::test_predictor_refuses_a_list_that_is_joined_by_a_character_of_its_elements`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_list_that_is_joined_by_a_character_of_its_elements_is_refused`, `tests/cluster/input/test_input_limits.py::test_predictor_refuses_a_list_that_is_joined_by_a_character_of_its_elements`
 - **Known issue:** A Parquet list that becomes text, joined by a character that trained elements contain, is refused only in a sampled file that joins frequent elements, and not by `Predictor`.
 
 A model records only the separators that no element contains, so `d,e` is one unknown element if training had the element `a,b`. Such text may also

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_command_identity.py::test_train_that_is_killed_in_its_cleanup_blocks_no_later_command`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_train_that_is_killed_in_its_cleanup_blocks_no_later_command`
 
 Every later command with the same `--work-directory` exited with 1, as in release 0.3.0. The deletion began with `layout.json`, so the
 rest was taken for a user's files.

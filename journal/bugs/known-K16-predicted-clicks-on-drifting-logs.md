@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the quality suite
-- **Test:** `tests/cluster/test_quality_targets.py::test_predicted_clicks_on_a_drifting_log_are_near_the_sequential_ones` (expected to fail)
+- **Test:** `tests/cluster/models/test_quality_targets.py::test_predicted_clicks_on_a_drifting_log_are_near_the_sequential_ones` (expected to fail)
 - **Known issue:** On drifting logs, predicted clicks can differ from a sequential model's by 12%.
 
 On eight seeds of `click_farm` with 800,000 rows, `lr` predicts 0.88 to 1.03 times the clicks of tuned

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the quality suite
-- **Test:** `tests/cluster/test_quality_targets.py::test_fm_keeps_the_sequential_gain_on_pairwise_signal`, `tests/cluster/test_quality_targets.py::test_fm_keeps_the_sequential_gain_on_a_drifting_log` (long; expected to fail)
+- **Test:** `tests/cluster/models/test_quality_targets.py::test_fm_keeps_the_sequential_gain_on_pairwise_signal`, `tests/cluster/models/test_quality_targets.py::test_fm_keeps_the_sequential_gain_on_a_drifting_log` (long; expected to fail)
 - **Known issue:** `fm` can keep only 95% of the sequential gain if its signal is mostly pairwise, with rare clicks in a drifting log, 200 fields or 200M rows.
 
 `docs/quality.md` has the misses at 200M rows and on 200 fields. Of six inputs of `interactions` with 800,000

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** a check on data chosen without knowledge of the update rule
-- **Test:** `tests/cluster/test_quality_targets.py::test_lr_keeps_the_sequential_gain_on_a_drifting_log_with_rare_clicks` (expected to fail)
+- **Test:** `tests/cluster/models/test_quality_targets.py::test_lr_keeps_the_sequential_gain_on_a_drifting_log_with_rare_clicks` (expected to fail)
 - **Known issue:** Default settings can miss the quality targets on other data than they were chosen on, such as small tables and drifting logs with rare clicks.
 
 Version 0.2.0 missed a target in [21 of 60 blind runs](../blind-quality-check.md). That batch was not

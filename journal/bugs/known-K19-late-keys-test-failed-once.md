@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the test suite
-- **Test:** `tests/cluster/test_model_quality.py::test_many_rows_in_flight_keep_the_sequential_gain`
+- **Test:** `tests/cluster/models/test_model_quality.py::test_many_rows_in_flight_keep_the_sequential_gain`
 
 The job once kept 97.9% of the gain, against a limit of 98%. The suspect, a last run that [pulls from a
 lagging replica](../job-end-and-calibration.md#lagging-replicas), was removed in 0ec9805, and 104 runs then

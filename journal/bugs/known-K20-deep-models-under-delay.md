@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the benchmark of deep models
-- **Test:** `tests/cluster/test_deep_model_quality.py::test_deep_model_meets_quality_target_under_delay` (a long test; never run to its end)
+- **Test:** `tests/cluster/clients/test_deep_model_quality.py::test_deep_model_meets_quality_target_under_delay` (a long test; never run to its end)
 - **Known issue:** With about 1,600 pushes in flight, a custom deep model's log-loss can be 0.9% above a sequential run's, and no search chooses its rates.
 
 At a delay of about 1,640 commits, DeepFM was [0.74% to 0.89% above a sequential run](../dense-optimizer.md),

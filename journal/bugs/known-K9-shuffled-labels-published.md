@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the week's test, and reproduced by the tester of the built-in models
-- **Test:** `tests/cluster/test_inherited_settings.py::test_night_of_shuffled_labels_is_rejected`, `tests/cluster/test_week.py`
+- **Test:** `tests/cluster/models/test_inherited_settings.py::test_night_of_shuffled_labels_is_rejected`, `tests/cluster/jobs/test_week.py`
 
 The search, from an empty model, found no signal and chose a rate of 0.008 instead of 0.21. The model hardly
 changed, and so passed the gate.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/cluster/test_reassignment.py::test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted`, `tests/unit/scheduler/scheduler_checkpoint_test.cc::ReassignmentTimeIncludesACoordinatorOutage`
+- **Test:** `tests/cluster/input/test_reassignment.py::test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted`, `tests/unit/scheduler/scheduler_checkpoint_test.cc::ReassignmentTimeIncludesACoordinatorOutage`
 - **Known issue:** While two coordinators are down nothing is reassigned, because nothing can commit without a quorum.
 
 Every grant needs an active coordinator, which needs etcd's quorum; without that, nothing could commit exactly

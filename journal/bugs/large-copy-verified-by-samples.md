@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the review of the journal
-- **Test:** `tests/cluster/test_input_verification.py::test_copy_that_differs_outside_the_samples_is_not_trained_on`
+- **Test:** `tests/cluster/input/test_input_verification.py::test_copy_that_differs_outside_the_samples_is_not_trained_on`
 
 Reproduced: a file above its share of 256 MiB was replaced by one with the same size, the same time in whole seconds, and one
 other row. The job trained on it, and exited with 0.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** an earlier benchmark on 800 machines
-- **Test:** `tests/cluster/test_server_saturation.py::test_failover_of_a_large_fleet_evicts_no_healthy_server_and_reassigns_in_time`
+- **Test:** `tests/cluster/servers/test_server_saturation.py::test_failover_of_a_large_fleet_evicts_no_healthy_server_and_reassigns_in_time`
 - **Known issue:** With 800 workers, losing the active coordinator's machine can delay a reassignment beyond 10 s if the other coordinators' CPUs are overloaded too; a server with heavy packet loss once kept its replicas for 52 s.
 
 On 800 machines, losing the active coordinator's machine under full load evicted healthy servers, and a reassignment

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of resource limits
-- **Test:** `tests/cluster/test_input_limits.py::test_large_pages_stay_within_the_input_memory`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_large_pages_stay_within_the_input_memory`
 
 16 threads took 944 MiB of 256 MiB with pages of 37 MiB. `estimate_costs` counted at most 2 MiB for each column, so a decoder was opened for every
 thread.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the commit log and the servers
-- **Test:** `tests/cluster/test_mixed_etcd_rejoin.py::test_earlier_etcd_rejoins_after_an_interrupted_replacement`
+- **Test:** `tests/cluster/coordinators/test_mixed_etcd_rejoin.py::test_earlier_etcd_rejoins_after_an_interrupted_replacement`
 
 - **Promise:** a dead coordinator may restart, and etcd is upgraded from 3.4 to 3.5 one node at a time.
 - **Trigger:** two coordinators run etcd 3.5. The third restarts with 3.4; it showed at the 123rd plain restart in one run, and not in 40 of

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the protocol
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_late_import_does_not_overwrite_later_writes`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_late_import_does_not_overwrite_later_writes`
 
 The seed repeated its import after a timeout. The first copy arrived 15 s late and put the old tail back, so that every
 coordinator exited at every start. The import's puts were unconditional.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_feature_values.py::test_one_value_at_the_limit_is_trained_on`, `tests/cluster/test_feature_values.py::test_scaling_a_real_column_does_not_change_the_loss`
+- **Test:** `tests/cluster/models/test_feature_values.py::test_one_value_at_the_limit_is_trained_on`, `tests/cluster/models/test_feature_values.py::test_scaling_a_real_column_does_not_change_the_loss`
 
 A value of 2^63 - 1 paused the job with "training diverged". Accumulators are stored in the units of the raw
 values, so its squared gradient exceeded the limit of a push.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_client_contracts.py::test_field_count_includes_a_rare_libffm_field`
+- **Test:** `tests/cluster/clients/test_client_contracts.py::test_field_count_includes_a_rare_libffm_field`
 
 ## Findings
 

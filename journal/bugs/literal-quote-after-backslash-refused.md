@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_literal_quote_after_backslash_refused.py::test_literal_quote_after_backslash_is_read`
+- **Test:** `tests/cluster/input/test_literal_quote_after_backslash_refused.py::test_literal_quote_after_backslash_is_read`
 
 A regression of [the fix for Spark's multiline rows](spark-multiline-row-is-split.md). `1,"C:\" drive is full,a` has an unclosed quote in the
 backslash syntax, so `RowSplitter::split_row` does not try literal quotes.

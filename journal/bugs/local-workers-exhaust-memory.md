@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Reassignment
 - **Found by:** a reading of the journal (K28)
-- **Test:** `tests/cluster/test_reassignment.py::test_train_divides_the_input_memory_among_its_workers`
+- **Test:** `tests/cluster/input/test_reassignment.py::test_train_divides_the_input_memory_among_its_workers`
 
 With `benchmarks/scheduling/run remote-revocations --workers 24 --servers 2`, each worker took 189 to 500 MiB, which
 would be 25 to 29 GiB for 100. Each one's default budget was at least 2 GiB, so nothing bounded the sum.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes to the search
-- **Test:** `tests/cluster/test_shuffled_longer_rows.py::test_shuffled_labels_in_longer_rows_are_rejected`
+- **Test:** `tests/cluster/models/test_shuffled_longer_rows.py::test_shuffled_labels_in_longer_rows_are_rejected`
 - **Known issue:** As in 0.3.0, a night of shuffled labels can pass the gate if it has over 10% more features, more epochs or uneven weights. The measured models were up to 1.9% worse than the previous one.
 
 An optional column had values in 90% of the rows instead of 30%, and the labels were shuffled. [The fix for new features](warm-start-keeps-rate-for-new-features.md)

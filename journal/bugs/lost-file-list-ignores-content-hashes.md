@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs' fixes
-- **Test:** `tests/cluster/test_resume_faults.py::test_lost_file_list_is_not_replaced_by_other_bytes`
+- **Test:** `tests/cluster/jobs/test_resume_faults.py::test_lost_file_list_is_not_replaced_by_other_bytes`
 
 A sealed job's list of 6,000 files was lost with `--output`. Its input, URLs without a version or local files with a fixed time, then got
 other bytes of the same size. The command published the earlier model and exited with 0, because the new list was accepted for its

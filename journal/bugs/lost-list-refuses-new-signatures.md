@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_lost_list_of_urls_is_made_again_with_new_signatures`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_lost_list_of_urls_is_made_again_with_new_signatures`
 
 The resume exited with 6, because it compared the new file list with a fingerprint that includes each URL's signature.
 

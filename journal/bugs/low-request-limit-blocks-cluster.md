@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core, and a review by reading
-- **Test:** `tests/cluster/test_etcd_limits.py::test_job_with_a_large_shard_map_frees_the_cluster`
+- **Test:** `tests/cluster/coordinators/test_etcd_limits.py::test_job_with_a_large_shard_map_frees_the_cluster`
 
 An existing etcd had `--max-request-bytes` of 32 or 64 KiB, and a job had 4,096 shards. With the first limit the coordinator took
 372 terms in 40 s, and afterwards refused every job. With the second the job published its model, but could neither end nor be cancelled.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_server_changes.py::test_small_model_with_4096_shards_regains_its_replicas`
+- **Test:** `tests/cluster/servers/test_server_changes.py::test_small_model_with_4096_shards_regains_its_replicas`
 
 One of three servers restarted. In 3 of 3 runs, 1,463 to 3,686 shards were still under-replicated after 70 to 230 s, and once
 healthy servers were evicted.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_exported_values.py::test_only_timestamps_with_other_keys_are_reported`
+- **Test:** `tests/cluster/input/test_exported_values.py::test_only_timestamps_with_other_keys_are_reported`
 
 A model of `2024-01-31 23:00:00` warned that the form of `2024-01-31T23:00:00Z` differs, because `find_respelled_cell` compared only characters.
 

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_inherited_settings.py::test_small_nights_of_sound_ratings_do_not_degrade_the_model`
+- **Test:** `tests/cluster/models/test_inherited_settings.py::test_small_nights_of_sound_ratings_do_not_degrade_the_model`
 
 Two small nights of sound ratings raised the RMSE from 0.316 to 0.371. The search started from an empty model,
 for which the night's rows need many epochs at a high rate, and a warm start inherited only the rates that a

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes to jobs, input and models
-- **Test:** `tests/cluster/test_rating_scale_change.py::test_warm_start_adapts_to_far_smaller_ratings`
+- **Test:** `tests/cluster/models/test_rating_scale_change.py::test_warm_start_adapts_to_far_smaller_ratings`
 
 With 30,000 ratings that are 0.05 times those of `--init-model`, the published model has a held-out RMSE of 0.0284, and a cold job
 0.0267. With a factor of 0.01 they have 0.0078 and 0.0053. Release 0.3.0 has 0.0605 and 0.81, and rejects both models.

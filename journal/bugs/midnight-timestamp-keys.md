@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_input_consistency.py::test_date_and_its_midnight_have_one_key`
+- **Test:** `tests/cluster/input/test_input_consistency.py::test_date_and_its_midnight_have_one_key`
 
 ## Findings
 

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of upgrades
-- **Test:** `tests/cluster/test_coordinator_health.py::test_peer_is_denied_at_once_if_only_one_side_has_credentials`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_peer_is_denied_at_once_if_only_one_side_has_credentials`
 
 A TLS listener closed a plaintext connection without a reply, which the worker took for an outage.
 

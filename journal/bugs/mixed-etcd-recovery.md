@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the coordinators
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_seed_has_the_earliest_etcd_version`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_seed_has_the_earliest_etcd_version`
 
 The upgraded coordinator had the freshest log and created a cluster of version 3.5, which the 3.4 members could not
 join.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs' fixes
-- **Test:** `tests/cluster/test_command_identity.py::test_listing_with_a_moved_and_a_new_file_is_other_input`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_listing_with_a_moved_and_a_new_file_is_other_input`
 
 A job of `--data 'snapshots/*/part-*'` was left sealed, and its directory was replaced by one with a copy of its file and a new file.
 The same command published the earlier model, with 100 of 5,100 rows, and exited with 0. The resume took the copy for a

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the coordinators
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_keys_of_a_nested_prefix_are_ignored`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_keys_of_a_nested_prefix_are_ignored`
 
 Standbys read one range from the next batch to the tail, which included the other cluster's keys, and reported data
 loss.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the jobs' fixes
-- **Test:** `tests/cluster/test_command_identity.py::test_check_of_urls_without_a_version_holds_few_segments`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_check_of_urls_without_a_version_holds_few_segments`
 
 With 16 URLs of 64 MiB without a version and a data limit of 2 GiB, `submit` aborted before each publication. Each of the check's 16
 threads started 16 threads to hash its URL, with a buffer of 4 MiB each. No release has this bug.

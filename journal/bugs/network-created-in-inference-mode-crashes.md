@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** a tester of the fixes
-- **Test:** `tests/cluster/test_network_state.py::test_network_is_created_and_run_in_inference_mode`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_network_is_created_and_run_in_inference_mode`
 
 The placeholder was an inference tensor, whose view has no `grad_fn`. No release had this bug.
 

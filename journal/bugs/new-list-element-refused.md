@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_new_list_element_refused.py::test_new_list_element_is_accepted`
+- **Test:** `tests/cluster/input/test_new_list_element_refused.py::test_new_list_element_is_accepted`
 
 A regression of [the check for joined lists](joined-list-not-refused.md). With the trained elements `video`, `games` and `los angeles`,
 `check_list_text` refused the legal element `video games`.

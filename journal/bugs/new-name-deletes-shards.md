@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_identity.py::test_directories_without_a_recorded_name_survive_wrong_names`
+- **Test:** `tests/cluster/servers/test_server_identity.py::test_directories_without_a_recorded_name_survive_wrong_names`
 
 Servers without `--name` restarted at new addresses, joined under new names, and deleted every checkpoint and WAL
 segment of the shards that the map did not give them.

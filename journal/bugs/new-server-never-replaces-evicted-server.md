@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_hung_server_eviction.py::test_added_server_replaces_a_hung_one`
+- **Test:** `tests/cluster/servers/test_hung_server_eviction.py::test_added_server_replaces_a_hung_one`
 
 Of three servers one hung and one died, and a new one was added. Nothing committed in 90 s, as in 0.3.0. The new server's share grew only once
 all replicas were synced, and the hung server's unsynced replicas could move only once that share had grown.

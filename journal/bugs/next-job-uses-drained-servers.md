@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_server_changes.py::test_next_job_places_no_replica_on_a_drained_server`
+- **Test:** `tests/cluster/servers/test_server_changes.py::test_next_job_places_no_replica_on_a_drained_server`
 
 Two of four servers were drained, and `drain-server` said of each that it "can be stopped". The job ended and the next one
 started before they were stopped. It put both replicas of 4 of 24 shards on them, and waited for those shards once they were

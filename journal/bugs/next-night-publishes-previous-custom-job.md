@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_custom_job_without_data_is_not_given_to_the_next_night`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_custom_job_without_data_is_not_given_to_the_next_night`
 
 A command with another `--output` was compared on its settings alone, and those of a custom job without `--data` are equal every
 night.

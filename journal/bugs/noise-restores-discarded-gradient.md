@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** a review of the fix for restored gradients
-- **Test:** `tests/cluster/test_row_gradients.py::test_noise_restores_no_discarded_backward_pass`
+- **Test:** `tests/cluster/clients/test_row_gradients.py::test_noise_restores_no_discarded_backward_pass`
 - **Known issue:** If a PyTorch unit discards a backward pass and later compresses the gradient of an embedding's parameter, or adds noise or a constant to it, that pass is pushed too, as in 0.3.0.
 
 Noise absorbs [the flags](backward-after-restore-pushes-discarded-gradient.md) of 1e-18. So `last + noise` has the same bytes as `saved + last + noise`, which

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the fixes to input
-- **Test:** `tests/cluster/test_null_durations.py::test_column_without_values_gains_the_unit_of_a_warm_start`, `tests/cluster/test_null_durations.py::test_later_converted_file_gives_a_null_column_its_unit`, `tests/cluster/test_null_durations.py::test_two_converted_units_after_a_null_column_are_refused`
+- **Test:** `tests/cluster/input/test_null_durations.py::test_column_without_values_gains_the_unit_of_a_warm_start`, `tests/cluster/input/test_null_durations.py::test_later_converted_file_gives_a_null_column_its_unit`, `tests/cluster/input/test_null_durations.py::test_two_converted_units_after_a_null_column_are_refused`
 
 The second night had seconds. The same durations in nanoseconds then scored 0.503, against 0.015 and 0.986. Release 0.3.0 converts no units at all.
 

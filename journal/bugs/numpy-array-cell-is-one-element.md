@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_value_spellings.py::test_two_spellings_have_one_key`, `test_only_complete_arrays_of_numbers_are_split_at_spaces`
+- **Test:** `tests/cluster/input/test_value_spellings.py::test_two_spellings_have_one_key`, `test_only_complete_arrays_of_numbers_are_split_at_spaces`
 
 pandas writes a Parquet list as NumPy prints it, `[126 102 168]`. With `--list-columns` each cell was one element, and a model that had learnt nothing
 was published. Array literals were split only at commas and the list separator.

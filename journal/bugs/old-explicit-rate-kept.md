@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of upgrades
-- **Test:** `tests/cluster/test_upgrade.py::test_rate_of_the_earlier_update_rule_is_neither_used_nor_passed_on`
+- **Test:** `tests/cluster/jobs/test_upgrade.py::test_rate_of_the_earlier_update_rule_is_neither_used_nor_passed_on`
 
 Half of a job with `--optimizer sgd --learning-rate 0.1` was trained by 0.1.0. The upgrade kept that rate,
 whose meaning has changed, and the model was worse than a constant.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to jobs
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_pattern_is_not_given_a_job_of_0_3_0_in_bytewise_order`
+- **Test:** `tests/cluster/jobs/test_upgraded_commands.py::test_pattern_is_not_given_a_job_of_0_3_0_in_bytewise_order`
 
 Release 0.3.0 started `--data days/day-10 days/day-9`. After the upgrade `--data days`, which means `day-9` first, resumed that job and exited with 0;
 0.3.0 exits with 6. [The comparison of the order](old-job-order-ignored-for-directory.md) accepted the bytewise order of 0.1.0 and 0.2.0 for any earlier

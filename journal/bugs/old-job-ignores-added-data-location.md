@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_train_refuses_an_added_location`
+- **Test:** `tests/cluster/jobs/test_upgraded_commands.py::test_train_refuses_an_added_location`
 
 After an upgrade, `train --data day-1.svm day-2.svm` resumed the job of `--data day-1.svm`, and exited with 0 without the second day. The added file counted
 as a new file in the job's own locations, which a resume ignores.

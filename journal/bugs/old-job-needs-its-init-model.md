@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_submit_needs_no_init_model_that_the_job_has_loaded`
+- **Test:** `tests/cluster/jobs/test_upgraded_commands.py::test_submit_needs_no_init_model_that_the_job_has_loaded`
 
 The job's own `submit` exited with 1, although the job had loaded the model. This was a regression; release 0.3.0 finishes the job. An absent model was
 accepted only if converted input showed that `--output` was the job's.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the upgrades
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_sealed_job_finishes_without_its_input`, `tests/cluster/test_upgraded_commands.py::test_submit_ignores_a_new_file` (expected to fail)
+- **Test:** `tests/cluster/jobs/test_upgraded_commands.py::test_sealed_job_finishes_without_its_input`, `tests/cluster/jobs/test_upgraded_commands.py::test_submit_ignores_a_new_file` (expected to fail)
 - **Known issue:** `submit` resumes a job of 0.1.0 only after files that were added to `--data` are moved away.
 
 Such a job was recognized only by a listing with exactly its files, and its conversion tuned the update rule on the input even if

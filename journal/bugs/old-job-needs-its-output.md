@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the upgrades
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_job_finishes_with_another_output`, `tests/cluster/test_upgraded_commands.py::test_job_finishes_without_its_long_file_list`, `test_other_input_is_not_given_a_job_without_its_long_file_list`, `test_job_on_conversions_finishes_without_its_long_file_list` (expected to fail)
+- **Test:** `tests/cluster/jobs/test_upgraded_commands.py::test_job_finishes_with_another_output`, `tests/cluster/jobs/test_upgraded_commands.py::test_job_finishes_without_its_long_file_list`, `test_other_input_is_not_given_a_job_without_its_long_file_list`, `test_job_on_conversions_finishes_without_its_long_file_list` (expected to fail)
 - **Known issue:** A job of 0.2.0 with over about 15,000 input files usually cannot be finished if its `--output`, which has their list, is lost; small uncompressed local files are the exception.
 
 Both paths planned a new job, with the current reading rules and file order, and required the stored job to equal it. A lost

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to input
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_job_with_conflicting_conversions_finishes_with_another_output`
+- **Test:** `tests/cluster/jobs/test_upgraded_commands.py::test_job_with_conflicting_conversions_finishes_with_another_output`
 
 A column had timestamps in one converted file and other text in the second. After the upgrade, the job's command with another `--output` exited with 1.
 Such a command is planned anew for the comparison, and planning now [refuses conflicting types](converted-null-column-changes-keys.md). No release has this bug.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_pattern_is_not_given_a_job_with_an_unsorted_list`
+- **Test:** `tests/cluster/jobs/test_upgraded_commands.py::test_pattern_is_not_given_a_job_with_an_unsorted_list`
 
 After an upgrade, `--data days` resumed the job of `--data days/2 days/1`, and exited with 0 with a model of the reverse order. Release 0.3.0 refuses that command.
 [The comparison of the order](reordered-data-gets-other-model.md) accepted any order within one location.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the upgrades
-- **Test:** `tests/cluster/test_upgraded_commands.py::test_other_compressed_input_is_not_given_the_job`
+- **Test:** `tests/cluster/jobs/test_upgraded_commands.py::test_other_compressed_input_is_not_given_the_job`
 
 0.1.0 stored no fingerprint of its command, and no source of a converted file. Any converted file counted as a match, and
 `--init-model` was not compared.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the input fixes
-- **Test:** `tests/cluster/test_upgraded_input.py::test_job_with_a_further_column_finishes_with_another_output`
+- **Test:** `tests/cluster/jobs/test_upgraded_input.py::test_job_with_a_further_column_finishes_with_another_output`
 
 The command exited with 6, because its plan had an optional column that the job lacked. The fix of
 [converted-input-drops-optional-column](converted-input-drops-optional-column.md) also applied to the plan that is compared with an earlier job.

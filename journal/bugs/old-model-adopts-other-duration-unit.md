@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/test_value_spellings.py::test_warm_start_gives_no_unit_to_counts_of_an_unknown_unit`
+- **Test:** `tests/cluster/input/test_value_spellings.py::test_warm_start_gives_no_unit_to_counts_of_an_unknown_unit`
 
 A model of 0.3.0 had learnt microseconds, and its first warm start read nanoseconds. It adopted that unit, so [the readers converted](predictor-refuses-durations.md)
 the original file, which then scored 0.502 instead of 0.006 and 0.994. No release had this bug.

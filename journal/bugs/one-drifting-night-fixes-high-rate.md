@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the input and the clients
-- **Test:** `tests/cluster/test_inherited_settings.py::test_rate_returns_after_a_drifting_night`
+- **Test:** `tests/cluster/models/test_inherited_settings.py::test_rate_returns_after_a_drifting_night`
 
 A regression from [K9](known-K9-shuffled-labels-published.md). In ten nightly warm starts of `lr`, one field's effects changed during
 the third night only. The rate rose from 0.12 to 0.51 and stayed there, and the last log-loss was 0.71% above that of one job on all

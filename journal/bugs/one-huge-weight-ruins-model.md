@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** a comparison with 0.3.0 on uneven row weights
-- **Test:** `tests/cluster/test_row_weights.py::test_one_huge_weight_does_not_ruin_or_reject_the_model`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_one_huge_weight_does_not_ruin_or_reject_the_model`
 
 With one weight of 1e6 among 60,000 rows, the published model's log-loss was up to 0.80, against 0.3.0's 0.406. Since [the cap on the weights'
 scale](heavy-tailed-weights-underfit.md), that row's loss outweighed the search's prior, which then chose rates from 0.0003 to 6. No release had this bug.

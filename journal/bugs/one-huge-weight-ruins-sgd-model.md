@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes to the search
-- **Test:** `tests/cluster/test_sgd_huge_weight.py::test_one_huge_weight_does_not_ruin_a_model_of_sgd` (expected to fail)
+- **Test:** `tests/cluster/models/test_sgd_huge_weight.py::test_one_huge_weight_does_not_ruin_a_model_of_sgd` (expected to fail)
 - **Known issue:** With `--optimizer sgd`, one training row with a third of the weight or more can ruin the model for the other rows, more often than in 0.3.0, and it is published; the default optimizer avoids it.
 
 One of 20,000 rows had the weight 1e6. On eight such inputs the unweighted held-out log-loss was 0.81 or more, against about 0.51 for a constant. Release 0.3.0 had 0.46 to 2.53, and beat the constant on four.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the deployment
-- **Test:** `tests/cluster/test_coordinator_health.py::test_coordinator_starts_and_is_ready_despite_its_name`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_coordinator_starts_and_is_ready_despite_its_name`
 
 Each lookup took 5 s, each caller gave up after 2 s, and the late answer was discarded.
 

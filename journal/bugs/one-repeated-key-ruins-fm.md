@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the deployment
-- **Test:** `tests/cluster/test_feature_values.py::test_rows_that_repeat_a_feature_do_not_ruin_the_factors`
+- **Test:** `tests/cluster/models/test_feature_values.py::test_rows_that_repeat_a_feature_do_not_ruin_the_factors`
 
 One of 100,000 rows had a feature 300 times, and the log-loss was 0.537 instead of 0.452. Each occurrence took
 a full AdaGrad step from the same state.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the seeded test of coordinator faults
-- **Test:** `tests/cluster/test_other_cluster.py::test_job_outlasts_another_cluster_at_a_coordinator_address`, `tests/cluster/test_other_cluster.py::test_idle_servers_follow_a_cluster_that_was_created_again`
+- **Test:** `tests/cluster/coordinators/test_other_cluster.py::test_job_outlasts_another_cluster_at_a_coordinator_address`, `tests/cluster/coordinators/test_other_cluster.py::test_idle_servers_follow_a_cluster_that_was_created_again`
 
 While all three coordinators were down, another cluster's coordinator had one of their addresses. Both servers, the
 worker and the submitter exited with "the coordinators have no job". They could not tell that refusal from one of their

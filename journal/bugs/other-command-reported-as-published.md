@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_other_query_is_not_given_the_sealed_job`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_other_query_is_not_given_the_sealed_job`
 
 The fingerprints dropped a URL's whole query, so `export?day=2` got day 1's sealed job if it answered 404, and day 1's published
 model if the sizes were equal and the server sent no version.

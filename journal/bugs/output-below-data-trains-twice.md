@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_files_of_an_output_below_the_data_are_no_input`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_files_of_an_output_below_the_data_are_no_input`
 
 A command converted its gzip input, and ended without leaving a job. Its repetition listed `out/converted-input/` as input too, and
 published a model of twice the rows with exit status 0.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** a tester of the input, and then generated files
-- **Test:** `tests/cluster/test_padded_rows_merged_by_stray_quotes.py::test_stray_quotes_that_pair_within_a_line_merge_no_rows`, `tests/cluster/test_multiline_cells.py::test_ambiguous_lines_are_refused`
+- **Test:** `tests/cluster/input/test_padded_rows_merged_by_stray_quotes.py::test_stray_quotes_that_pair_within_a_line_merge_no_rows`, `tests/cluster/input/test_multiline_cells.py::test_ambiguous_lines_are_refused`
 - **Known issue:** Two unlabeled lines whose four stray quotes happen to form a valid RFC 4180 row get one prediction; pass `--quoting none`.
 
 Of 3,000 generated unlabeled files whose lines are all rows with literal quotes, 3 lost a row, as in 0.3.0. Each had at least three stray quotes in two lines:

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** a tester of the input, and then seeded mutations
-- **Test:** `tests/cluster/test_parquet_metadata.py::test_list_that_continues_without_an_element_is_refused`, `tests/cluster/test_parquet_metadata.py::test_packed_levels_must_end_within_their_bytes`
+- **Test:** `tests/cluster/input/test_parquet_metadata.py::test_list_that_continues_without_an_element_is_refused`, `tests/cluster/input/test_parquet_metadata.py::test_packed_levels_must_end_within_their_bytes`
 
 Of 7,000 flipped bits in the pages of seven files without checksums, 38 gave wrong rows where pyarrow 25 refuses the file. In 32, a list continued with a definition
 level that has no element. In 6, a packed run of levels claimed more bytes than there are, which the allowance for an unpadded last group accepted.

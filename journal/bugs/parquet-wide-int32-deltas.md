@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the input (the refusal), and the developer who fixed it (the wrong values)
-- **Test:** `tests/cluster/test_parquet_deltas.py::test_deltas_may_exceed_32_bits`
+- **Test:** `tests/cluster/input/test_parquet_deltas.py::test_deltas_may_exceed_32_bits`
 
 A column of 32-bit hashes that DuckDB 1.5.1 wrote with `PARQUET_VERSION V2` was refused: "delta bit width larger than integer bit width". In an
 ascending column with one drop of over 2^31, 1,024 of 2,049 values had wrong keys, without an error. 0.3.0 does the same.

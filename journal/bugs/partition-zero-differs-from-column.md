@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_input_consistency.py::test_partition_number_has_the_key_of_a_stored_column`
+- **Test:** `tests/cluster/input/test_input_consistency.py::test_partition_number_has_the_key_of_a_stored_column`
 
 ## Findings
 

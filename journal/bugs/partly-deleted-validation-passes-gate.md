@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_partly_deleted_validation_rows_still_reject_the_model`, `test_validation_copy_replaces_only_deleted_files`, `test_validation_copy_is_not_compared_with_predictions_of_other_rows`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_partly_deleted_validation_rows_still_reject_the_model`, `test_validation_copy_replaces_only_deleted_files`, `test_validation_copy_is_not_compared_with_predictions_of_other_rows`
 
 A job was sealed without its submitter, and a retention rule deleted one of two validation files. A model that the gate rejects on 1,600 rows was published
 on 200, as in 0.3.0. `locate_validation_rows` read [the copy](sealed-job-needs-its-validation.md) only if a location had no file at all.

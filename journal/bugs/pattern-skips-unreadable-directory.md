@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Input
 - **Found by:** the tester of operations
-- **Test:** `tests/cluster/test_unreadable_directories.py::test_pattern_reports_an_unreadable_directory`, `tests/cluster/test_unreadable_directories.py::test_model_pattern_reports_an_unreadable_directory`
+- **Test:** `tests/cluster/input/test_unreadable_directories.py::test_pattern_reports_an_unreadable_directory`, `tests/cluster/input/test_unreadable_directories.py::test_model_pattern_reports_an_unreadable_directory`
 
 With exit status 0, `--init-model 'models/*/model'` continued from an older night, and `--data 'data/*/clicks.svm'` read 10,000 of 15,000 rows.
 `glob` takes any failure of `stat` for an absent path. A directory that could not be listed was also dropped, by the pattern's next component.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the deployment
-- **Test:** `tests/cluster/test_coordinator_health.py::test_only_an_unfinished_job_counts_as_waiting`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_only_an_unfinished_job_counts_as_waiting`
 
 `spotps_job_waiting` was 1 whenever there was a `wait_reason`, which a cluster without a job had and a paused job
 lacked.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the independent check of histories (K27, K37)
-- **Test:** `tests/cluster/test_history.py::test_shuffled_job_with_little_memory_finishes_under_frequent_faults` (with SPOTPS_LONG_TESTS=1), `tests/cluster/test_history.py::test_read_ahead_that_is_lost_with_the_coordinator_is_repeated_in_time` (likewise), `tests/unit/scheduler/scheduler_checkpoint_test.cc::ReadAheadThatIsLostWithTheCoordinatorIsAssignedAgain`, `tests/cluster/test_reassignment.py::test_scan_with_little_memory_fetches_small_row_groups_whole`
+- **Test:** `tests/cluster/workers/test_history.py::test_shuffled_job_with_little_memory_finishes_under_frequent_faults` (with SPOTPS_LONG_TESTS=1), `tests/cluster/workers/test_history.py::test_read_ahead_that_is_lost_with_the_coordinator_is_repeated_in_time` (likewise), `tests/unit/scheduler/scheduler_checkpoint_test.cc::ReadAheadThatIsLostWithTheCoordinatorIsAssignedAgain`, `tests/cluster/input/test_reassignment.py::test_scan_with_little_memory_fetches_small_row_groups_whole`
 - **Known issue:** With remote input, about 16 MiB of `--input-memory-mib`, and workers and coordinators that fail every few seconds, a slow or repeatedly lost read can take over 10 s to replace.
 
 `tools/check-history --scenarios paused_splits` had reassignments of 10.4 s and 76 s. With

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/test_frozen_embedding.py::test_loops_over_parameters_give_the_results_of_the_dense_ones`, `tests/cluster/test_frozen_embedding.py::test_placeholder_adds_nothing_to_a_penalty_of_standard_deviations`
+- **Test:** `tests/cluster/clients/test_frozen_embedding.py::test_loops_over_parameters_give_the_results_of_the_dense_ones`, `tests/cluster/clients/test_frozen_embedding.py::test_placeholder_adds_nothing_to_a_penalty_of_standard_deviations`
 
 Programs of 0.3.0 failed with [the parameter that freezes an embedding](frozen-embedding-is-trained.md). It was empty, so the maximum in `clip_grad_norm_`
 raised and a mean in a penalty was NaN. It was also missing from `state_dict()`, where programs look up the names of `named_parameters()`. No release had this bug.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_label_weights.py::test_first_feature_beside_index_0_is_not_dropped`
+- **Test:** `tests/cluster/input/test_label_weights.py::test_first_feature_beside_index_0_is_not_dropped`
 
 With a model that was trained on `label:weight`, unlabeled rows that all start with the index 0 or 1 lost that feature. One row with an index that the
 model lacks counted as proof of weights for the whole file, and so did varying first tokens before binary features.

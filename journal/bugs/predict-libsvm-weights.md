@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_label_weights.py::test_click_weights_are_no_features_and_features_are_no_weights`
+- **Test:** `tests/cluster/input/test_label_weights.py::test_click_weights_are_no_features_and_features_are_no_weights`
 
 For `predict`, a first token counted as `LABEL:WEIGHT` only if every sampled row had one with a binary label. So
 the training file of an `mf` model, or one with some plain labels, was scored with its labels as features; and rows

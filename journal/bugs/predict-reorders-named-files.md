@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_input_limits.py::test_predict_warns_if_it_reorders_files`, `test_predict_sorts_an_expanded_pattern`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_predict_warns_if_it_reorders_files`, `test_predict_sorts_an_expanded_pattern`
 
 `predict --data part-*.csv` prints `part-2` before `part-10`, whereas 0.3.0 kept the shell's order. A script that pairs the lines with `cat
 part-*.csv` now pairs them wrongly.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`
+- **Test:** `tests/cluster/input/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`
 - **Known issue:** For a model trained without weights, `predict` can take LIBSVM's `label:weight` for a feature unless `--weight-column label` is given.
 
 1,261 of 5,000 predictions were wrong, because `1:3` was read as the feature 1. [The detection](predict-libsvm-weights.md) ran only for a model with weights.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_input_consistency.py::test_unlabeled_row_of_column_names_is_scored_or_refused`
+- **Test:** `tests/cluster/input/test_input_consistency.py::test_unlabeled_row_of_column_names_is_scored_or_refused`
 
 ## Findings
 

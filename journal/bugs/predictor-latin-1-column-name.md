@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_input_consistency.py::test_predictor_accepts_its_own_latin_1_column_name`
+- **Test:** `tests/cluster/input/test_input_consistency.py::test_predictor_accepts_its_own_latin_1_column_name`
 
 `columns` replaced the bytes that are not UTF-8, so a row with its names was refused. Names are now decoded, and names and values
 encoded, with `surrogateescape`, as Python does for file names. `JobInfo.field_names` is only for display, and still replaces such

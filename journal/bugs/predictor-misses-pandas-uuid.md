@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_value_spellings.py::test_predictor_scores_the_bytes_of_a_uuid_as_predict_does`
+- **Test:** `tests/cluster/input/test_value_spellings.py::test_predictor_scores_the_bytes_of_a_uuid_as_predict_does`
 
 2,876 of 3,000 predictions differed from `predict`'s. These libraries return 16 bytes, and the reader hashes the UUID's text.
 

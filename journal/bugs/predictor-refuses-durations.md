@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients and models
-- **Test:** `tests/cluster/test_value_spellings.py::test_predictor_scores_a_duration_as_predict_does`, `tests/cluster/test_value_spellings.py::test_duration_has_one_key_in_files_with_different_units`
+- **Test:** `tests/cluster/input/test_value_spellings.py::test_predictor_scores_a_duration_as_predict_does`, `tests/cluster/input/test_value_spellings.py::test_duration_has_one_key_in_files_with_different_units`
 
 Parquet stores a duration as a plain integer, and only Arrow's serialized schema has its unit. No model knew it, so `Predictor` refused a `timedelta`, and took a
 `numpy.timedelta64` of another unit for another value.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_long_list_of_signed_urls_is_encrypted_and_obeys_the_umask`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_long_list_of_signed_urls_is_encrypted_and_obeys_the_umask`
 
 With 2,500 signed URLs and a shared local `--output`, every worker that ran as another user than the submitter exited with
 "Permission denied". The fix of `train-tls-exposes-url-secrets.md` had given the file list the mode 0600. No release has this bug.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_store_requests.py::test_a_denied_conditional_write_is_reported_as_denied`
+- **Test:** `tests/cluster/object_store/test_store_requests.py::test_a_denied_conditional_write_is_reported_as_denied`
 
 The write probe discarded the error of a conditional write if a later unconditional one succeeded.
 

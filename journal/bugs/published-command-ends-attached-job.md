@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to jobs
-- **Test:** `tests/cluster/test_published_jobs_end.py::test_repeated_command_leaves_a_revived_job_to_an_attached_submitter`, `test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter`
+- **Test:** `tests/cluster/jobs/test_published_jobs_end.py::test_repeated_command_leaves_a_revived_job_to_an_attached_submitter`, `test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter`
 
 A restore of all disks revived a published job, and a command with another `--output` resumed it. Repeating the first command then
 [cancelled the job](published-job-blocks-next-night.md), and the second exited with 5. Likewise, if a crash after the publication had left the job sealed,

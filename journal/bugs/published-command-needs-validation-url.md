@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the job fixes
-- **Test:** `tests/cluster/test_command_identity.py::test_published_command_needs_no_validation_url`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_published_command_needs_no_validation_url`
 
 The model recorded a URL's size and ETag instead of its query, so the URL had to answer when the command was repeated. This was a
 regression from the fix of [a renewed token](published-command-with-renewed-token.md); release 0.3.0 exits with 0.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_published_command_is_recognized_with_a_renewed_token`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_published_command_is_recognized_with_a_renewed_token`
 
 The model recorded each URL's query, except for the parameters of known signatures. No release has this bug.
 

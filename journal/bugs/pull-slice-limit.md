@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_memory.py::test_pull_may_have_more_pairs_of_a_table_and_a_shard_than_one_payload`
+- **Test:** `tests/cluster/servers/test_server_memory.py::test_pull_may_have_more_pairs_of_a_table_and_a_shard_than_one_payload`
 
 A pull has one slice for each table and shard, and all of a server's slices went into one request, which the server
 refused as corrupt beyond 4,096.

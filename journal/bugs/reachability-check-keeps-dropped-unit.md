@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the client fixes
-- **Test:** `tests/cluster/test_worker_process.py::test_reachability_check_does_not_keep_the_object`
+- **Test:** `tests/cluster/clients/test_worker_process.py::test_reachability_check_does_not_keep_the_object`
 
 A regression from [unpushed-unit-beside-another-thread](unpushed-unit-beside-another-thread.md). A unit that a pool's task dropped was
 never failed, and the job stalled. Before Python 3.13, reading `f_locals` leaves a copy of the variables on the frame. The check now

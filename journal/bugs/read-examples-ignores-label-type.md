@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_custom_validation.py::test_read_examples_uses_the_label_type_of_the_model`
+- **Test:** `tests/cluster/clients/test_custom_validation.py::test_read_examples_uses_the_label_type_of_the_model`
 
 `read_examples` always detected the label type from the file. It now takes the model's: the given `--label-type`, real labels for
 `mf`, or the type that the job detected, which the export now records. For a custom model of an earlier release without

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_later_conversion_of_lost_input_is_adopted`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_later_conversion_of_lost_input_is_adopted`
 
 A resume that ended after converting the input again left files with the old names and new times. The next resume only checked
 that they opened, so it kept the manifest, and every worker refused the large ones.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_recover_succeeds_although_it_withdraws_a_branch`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_recover_succeeds_although_it_withdraws_a_branch`
 
 One coordinator of a [provisional branch](two-emptied-disks-discard-commits.md) was lost, and another returned with its longer log.
 `recover` failed with "Connection refused" in 2 of 2 runs, although the cluster recovered seconds later.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** a tester of the operations
-- **Test:** `tests/cluster/test_coordinator_health.py::test_recover_requires_an_operator_and_a_silent_machine`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_recover_requires_an_operator_and_a_silent_machine`
 
 Certificates were replaced one machine at a time. The first coordinator advised `recover` for its running peers, the
 command accepted them, and their commits were discarded. Every error counted as silence.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_other_cluster.py::test_server_with_an_unused_address_follows_a_cluster_that_was_created_again`
+- **Test:** `tests/cluster/coordinators/test_other_cluster.py::test_server_with_an_unused_address_follows_a_cluster_that_was_created_again`
 
 Caused by [the cluster ID](other-cluster-stops-servers-and-workers.md), and never released. The servers' `--coordinators` had a fourth
 address at which nothing ran, and all coordinators restarted on empty directories. The lists differed, so the servers skipped

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_publication.py::test_export_does_not_publish_a_recreated_partial_directory`
+- **Test:** `tests/cluster/jobs/test_publication.py::test_export_does_not_publish_a_recreated_partial_directory`
 
 The lock was on the deleted inodes, so two exports used the name `model.partial`. The first wrote `model.json` into the second's
 empty directory, renamed it, and ended the job.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to jobs, input and models
-- **Test:** `tests/cluster/test_output_user_files.py::test_export_keeps_other_files_of_output`
+- **Test:** `tests/cluster/jobs/test_output_user_files.py::test_export_keeps_other_files_of_output`
 
 A job removed `.model-version` and `.model-cache/` from its `--output`, and exited with 0. Release 0.3.0 keeps them.
 

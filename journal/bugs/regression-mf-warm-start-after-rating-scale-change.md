@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes to jobs, input and models
-- **Test:** `tests/cluster/test_rating_scale_change.py::test_warm_start_adapts_to_new_rating_scale`
+- **Test:** `tests/cluster/models/test_rating_scale_change.py::test_warm_start_adapts_to_new_rating_scale`
 
 With 30,000 ratings that were 20 times those of `--init-model`, the published model had a held-out RMSE of 13.65. A cold job has
 10.67, and the warm start of release 0.3.0 has 10.75.

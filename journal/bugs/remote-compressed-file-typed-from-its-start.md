@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** a review of the fix for local files
-- **Test:** `tests/cluster/test_streamed_types.py::test_remote_gzip_has_the_types_of_a_local_copy`
+- **Test:** `tests/cluster/input/test_streamed_types.py::test_remote_gzip_has_the_types_of_a_local_copy`
 - **Known issue:** A remote compressed file of over 8 MiB is typed from its start; if that is atypical, name the column in `--numeric-columns` or `--categorical-columns`.
 
 A price that was `unknown` in the first sixth of the rows was numeric in a local gzip and categorical behind a URL. The sample of a streamed file was still that of 0.3.0,

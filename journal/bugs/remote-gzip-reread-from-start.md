@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time`, `tests/cluster/test_reassignment.py::test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time` (with SPOTPS_LONG_TESTS=1), `tests/cluster/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd)
+- **Test:** `tests/cluster/input/test_reassignment.py::test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time`, `tests/cluster/input/test_reassignment.py::test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time` (with SPOTPS_LONG_TESTS=1), `tests/cluster/input/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd)
 - **Known issue:** Losing the reader of a long remote zstd frame stops the job while the frame is read again, if there is no second worker or its standby lags, as it does on a slower link or soon after its start.
 
 A remote compressed file had no seek points, so the next reader decoded it from its first byte: 23 to 26 s for 55%

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_command_identity.py::test_token_of_a_url_without_an_etag_can_be_renewed`, `tests/cluster/test_upgraded_commands.py::test_other_version_of_a_compressed_file_with_the_same_rows_is_accepted`, `tests/cluster/test_command_identity.py::test_expired_url_of_an_earlier_release_is_renewed` (one case is expected to fail)
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_token_of_a_url_without_an_etag_can_be_renewed`, `tests/cluster/jobs/test_upgraded_commands.py::test_other_version_of_a_compressed_file_with_the_same_rows_is_accepted`, `tests/cluster/jobs/test_command_identity.py::test_expired_url_of_an_earlier_release_is_renewed` (one case is expected to fail)
 - **Known issue:** An earlier release's job is refused with a renewed `?token=` if the server sends neither ETag nor `Last-Modified`, and a job of 0.1.0 with any new signature if its conversions are lost.
 
 Both resumes exited with 6, so the job could only be discarded. Both were regressions; release 0.3.0 finishes these jobs.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the commit log and the servers
-- **Test:** `tests/cluster/test_faults_after_maintenance.py::test_coordinator_rejoins_with_the_addresses_in_another_order`
+- **Test:** `tests/cluster/coordinators/test_faults_after_maintenance.py::test_coordinator_rejoins_with_the_addresses_in_another_order`
 
 - **Promise:** a dead coordinator may restart on any disk. The manual requires identical `--coordinators` only for the first start.
 - **Trigger:** one coordinator restarts with the three addresses in reverse order.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the fixes to input and clients
-- **Test:** `tests/cluster/test_label_weights.py::test_repeated_index_does_not_turn_first_features_into_labels`
+- **Test:** `tests/cluster/input/test_label_weights.py::test_repeated_index_does_not_turn_first_features_into_labels`
 
 A regression of [the detection of weights](predict-scores-label-weight-with-unweighted-model.md). Unlabeled LIBSVM rows all started with the index 0 or 1,
 and one repeated it. That counted as evidence of `label:weight`, and 1,001 of 1,001 predictions were wrong. A tenth of the rows must now give such evidence.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_other_cluster.py::test_server_with_an_unused_address_exits_after_the_credentials_are_replaced`
+- **Test:** `tests/cluster/coordinators/test_other_cluster.py::test_server_with_an_unused_address_exits_after_the_credentials_are_replaced`
 
 Caused by [the cluster ID](other-cluster-stops-servers-and-workers.md), and never released. `spotps init` replaced the credentials,
 and the coordinator restarted. The server logged one warning and kept running without a session. Release 0.3.0 exits with 1, so

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_publication.py::test_reports_belong_to_the_published_job`
+- **Test:** `tests/cluster/jobs/test_publication.py::test_reports_belong_to_the_published_job`
 
 Two jobs with one `s3://` output both saw no model, and wrote the two files before the conditional write that decides the winner.
 

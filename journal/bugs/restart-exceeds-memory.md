@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_memory.py::test_server_whose_rows_fill_its_memory_replays_a_larger_wal`
+- **Test:** `tests/cluster/servers/test_server_memory.py::test_server_whose_rows_fill_its_memory_replays_a_larger_wal`
 
 With 72 MiB of rows, 550 MiB of WAL and a limit of 600 MiB, every restart ended in `std::bad_alloc`. The recovery read
 the whole WAL before it applied any slice.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the coordinators
-- **Test:** `tests/cluster/test_coordinator_health.py::test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled`
 
 The restored log had a running job whose files the servers had deleted. A rollback was detected only from those files,
 so the coordinator waited for empty replicas without a limit.

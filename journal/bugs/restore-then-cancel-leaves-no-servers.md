@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_coordinator_health.py::test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled`
 
 A server whose disk is newer than the restored log reports that and exits, so that it serves no discarded update. The manual ended with
 "cancel it", and without a supervisor the next job then waited for servers. The packaged service and pod restart them.

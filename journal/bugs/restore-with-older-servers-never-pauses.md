@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_coordinator_health.py::test_restore_with_older_server_disks_pauses_the_job`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_restore_with_older_server_disks_pauses_the_job`
 
 The servers were restored from an earlier backup than the coordinators. The job waited, and `status` named the cause, but the manual
 said that it pauses whenever the disks are from different times. No wrong model was published, and `cancel` worked.

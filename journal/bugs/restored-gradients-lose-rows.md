@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** a tester of the fixes
-- **Test:** `tests/cluster/test_network_state.py::test_saved_gradients_are_restored_after_zero_grad`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_saved_gradients_are_restored_after_zero_grad`
 
 A program that summed its tasks' gradients itself, with `zero_grad()` between them, pushed only the last task's rows.
 No release had this bug, which [the fix for `zero_grad()`](embedding-ignores-zero-grad.md) caused: it dropped the rows' gradients at once.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** a tester of the operations
-- **Test:** `tests/cluster/test_coordinator_health.py::test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_restore_of_an_ended_job_pauses_it_until_it_is_cancelled`
 
 The servers paused the job and exited. The repeated command resumed it, and no server was left to report the rollback
 again.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_resume_waits_for_the_coordinator_before_it_needs_input`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_resume_waits_for_the_coordinator_before_it_needs_input`
 
 Without a first answer, `submit` planned a new job, and returned that plan's error. It now logs the error, waits for a
 coordinator, and returns the error only if the cluster has no job to resume. Two testers found this bug.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_stale_server_that_syncs_every_shard_does_not_make_the_branch_final`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_stale_server_that_syncs_every_shard_does_not_make_the_branch_final`
 
 A machine whose server had every shard failed, and the job continued. After a power loss the other two coordinators started on empty
 directories, and that server restarted. When their disks returned, 28 of 40 acknowledged pushes remained. Release 0.3.0 loses them too.

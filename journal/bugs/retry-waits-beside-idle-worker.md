@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the fixes to clients and reassignment
-- **Test:** `tests/cluster/test_retry_placement.py::test_restarted_worker_gets_the_unit_of_its_killed_predecessor`, `tests/unit/scheduler/faulty_workers_test.cc`: `RetryGoesToAnIdleNewWorkerWhileProvenOnesAreBusy`
+- **Test:** `tests/cluster/workers/test_retry_placement.py::test_restarted_worker_gets_the_unit_of_its_killed_predecessor`, `tests/unit/scheduler/faulty_workers_test.cc`: `RetryGoesToAnIdleNewWorkerWhileProvenOnesAreBusy`
 
 A regression from the fix of [crashing-workers-pause-job](crashing-workers-pause-job.md). Both cases have units of 20 s.
 

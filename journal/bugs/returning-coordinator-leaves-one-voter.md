@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the protocol
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_replaced_machine_does_not_remove_its_replacement`, `tests/unit/etcd/etcd_store_test.cc::OpenConnectionAcknowledgesNothingAfterAVoterHasLeft`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_replaced_machine_does_not_remove_its_replacement`, `tests/unit/etcd/etcd_store_test.cc::OpenConnectionAcknowledgesNothingAfterAVoterHasLeft`
 
 The former machine took its replacement's member for its own stopped one, and removed it while the third member was a
 dead learner. The store counted voters once for each connection, so one disk acknowledged about 200 pushes, and was then

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_returning_disk_of_an_earlier_release_is_compared`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_returning_disk_of_an_earlier_release_is_compared`
 
 At the first start after an upgrade, two coordinators started on empty directories, and then with their disks, one at a time.
 Of 26 acknowledged pushes 12 remained, and every server exited.

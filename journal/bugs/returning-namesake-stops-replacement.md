@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_server_changes.py::test_replacement_survives_a_pause_after_the_replaced_server_returns`
+- **Test:** `tests/cluster/servers/test_server_changes.py::test_replacement_survives_a_pause_after_the_replaced_server_returns`
 
 A server was paused, a replacement started under its name at another address, and the old process continued. It waited without
 a message. After the replacement was paused for 2 s, both exited with "another server named b has started", and the job on two

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_identity.py::test_worker_survives_servers_that_restart_at_each_others_addresses`
+- **Test:** `tests/cluster/servers/test_server_identity.py::test_worker_survives_servers_that_restart_at_each_others_addresses`
 
 A stage reached another server than the one it was meant for. That server found the wrong shards in it and refused it as
 `kInvalidArgument`, so `push()` raised `ValueError`.

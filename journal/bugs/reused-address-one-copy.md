@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/cluster/test_server_identity.py::test_server_at_its_partners_address_acknowledges_only_its_own_stages`
+- **Test:** `tests/cluster/servers/test_server_identity.py::test_server_at_its_partners_address_acknowledges_only_its_own_stages`
 
 Two servers restarted, and one came back first at the other's former address. The map listed both at that address, the
 one process acknowledged both stages, and pushes were saved on one disk. The loss of that disk ended the job.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_multiline_cells.py::test_first_line_of_a_quoted_cell_is_not_scored_as_a_row_with_backslash_escapes`
+- **Test:** `tests/cluster/input/test_multiline_cells.py::test_first_line_of_a_quoted_cell_is_not_scored_as_a_row_with_backslash_escapes`
 
 `"tv 27\"", black` ended the row, and the cell's next line was a row with a literal quote. 5 of 3,000 generated files had it, as with 0.3.0.
 

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_file_that_has_gained_its_first_rows_has_changed`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_file_that_has_gained_its_first_rows_has_changed`
 
 The manifest omits files without rows, but the resume assumed that it had every file that is not 0 bytes long. URLs were paired by
 order, such a file counted as new, and its change went unseen.

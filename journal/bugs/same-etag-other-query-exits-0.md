@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the job fixes
-- **Test:** `tests/cluster/test_command_identity.py::test_other_query_with_the_same_etag_is_another_command`, `tests/cluster/test_command_identity.py::test_expired_url_of_an_earlier_release_is_renewed` (expected to fail)
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_other_query_with_the_same_etag_is_another_command`, `tests/cluster/jobs/test_command_identity.py::test_expired_url_of_an_earlier_release_is_renewed` (expected to fail)
 - **Known issue:** An earlier release's model of `?day=1`, or its job once that URL has expired, is given to `?day=2` if both have the same size and ETag.
 
 A query that answered with the recorded size and ETag counted as a renewed signature, but HTTP scopes an ETag to one URL: nginx makes

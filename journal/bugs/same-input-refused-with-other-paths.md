@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the fixer of the jobs, from a tester's lead
-- **Test:** `tests/cluster/test_command_identity.py::test_moved_input_resumes_the_job`, `test_job_with_two_paths_of_a_file_finishes_with_another_output`, `test_job_that_has_inherited_less_finishes_with_another_output`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_moved_input_resumes_the_job`, `test_job_with_two_paths_of_a_file_finishes_with_another_output`, `test_job_that_has_inherited_less_finishes_with_another_output`
 
 A command with another `--output` or `--data` is planned anew and compared with the job. Three such commands exited with 6.
 

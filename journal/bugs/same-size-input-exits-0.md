@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_command_identity.py::test_other_bytes_with_the_same_size_and_time_have_not_been_published`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_other_bytes_with_the_same_size_and_time_have_not_been_published`
 
 An archive with fixed times replaced a file of fixed-width rows. With a reused `--output` the command said "already published" and exited
 with 0, as in release 0.3.0. The job had a hash of each local file, but the model recorded only sizes and times.

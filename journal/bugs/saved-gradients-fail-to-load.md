@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the input and clients
-- **Test:** `tests/cluster/test_network_state.py::test_batched_gradients_of_all_parameters_do_not_raise`, `tests/cluster/test_network_state.py::test_saved_gradients_load_as_plain_tensors`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_batched_gradients_of_all_parameters_do_not_raise`, `tests/cluster/clients/test_network_state.py::test_saved_gradients_load_as_plain_tensors`
 
 `torch.autograd.grad(..., is_grads_batched=True)` over all parameters raised, because an embedding called `detach()` on the batched gradient of its rows.
 PyTorch 2 also saved [the observed `zero_`](embedding-ignores-zero-grad.md) as an attribute of the placeholder's gradient, and `torch.load` refuses a function by default.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Built-in models
 - **Found by:** a tester of the fixes
-- **Test:** `tests/cluster/test_feature_values.py::test_rounding_residue_does_not_change_predictions_for_later_values`, `tests/cluster/test_feature_values.py::test_residue_of_an_omitted_column_does_not_change_later_predictions`
+- **Test:** `tests/cluster/models/test_feature_values.py::test_rounding_residue_does_not_change_predictions_for_later_values`, `tests/cluster/models/test_feature_values.py::test_residue_of_an_omitted_column_does_not_change_later_predictions`
 - **Known issue:** Rounding errors above 1e-8 are learnt like any small feature if they predict labels that no other column does, or exceed 3e-5 and are not small multiples of one number. Later ordinary values in that column then get predictions of 0 or 1. Round such a column.
 
 Residue of 1e-12 that was multiplied by 1.08, or printed with 3 digits, passed [the check of significant bits](correlated-residue-gets-huge-weight.md).

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_command_identity.py::test_gate_accepts_a_sealed_job_whose_url_has_expired`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_gate_accepts_a_sealed_job_whose_url_has_expired`
 
 There were three causes. The gate fell back to the training loss for deleted input, but not for an expired URL. `400 ExpiredToken`
 was not recognized for HTTP URLs. And a 403 for a deleted object was an error, although a listing could show its absence. All

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_command_identity.py::test_sealed_job_finishes_without_its_validation_input`, `test_lost_validation_rows_still_reject_the_model`, `test_sealed_job_names_how_to_finish_without_its_validation`, `test_other_machine_finishes_the_job_without_its_validation_input` (expected to fail)
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_sealed_job_finishes_without_its_validation_input`, `test_lost_validation_rows_still_reject_the_model`, `test_sealed_job_names_how_to_finish_without_its_validation`, `test_other_machine_finishes_the_job_without_its_validation_input` (expected to fail)
 - **Known issue:** If both `--validation` and the submitter's local copy of it are lost, a sealed job exits with 1 until the command names other rows or omits the option.
 
 Every repetition exited with 1, as in release 0.3.0. Only the exporting command read a built-in model's `--validation`. The option is itself a quality

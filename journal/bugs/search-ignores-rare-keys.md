@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_search.py::test_default_job_learns_keys_that_are_rare_in_the_sample`, `tests/unit/submit/rare_keys_test.cc`
+- **Test:** `tests/cluster/models/test_search.py::test_default_job_learns_keys_that_are_rare_in_the_sample`, `tests/unit/submit/rare_keys_test.cc`
 
 With 100,000 users of 20 rows each and 38 fields without signal, the search chose the rate 0.003, and the
 model kept 3% of the gain. Its sample has a user about once, so it saw the noise that a rate adds to the

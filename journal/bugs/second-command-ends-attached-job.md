@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_command_identity.py::test_other_output_does_not_take_the_job_of_an_exporting_submitter`, `test_other_output_gets_the_job_only_after_its_submitter_has_died`, `test_other_output_leaves_the_job_to_its_returning_command`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_other_output_does_not_take_the_job_of_an_exporting_submitter`, `test_other_output_gets_the_job_only_after_its_submitter_has_died`, `test_other_output_leaves_the_job_to_its_returning_command`
 
 A command with the job's input and training options may finish it with another `--output`, which is the remedy for a full or hung output. It was admitted even
 while the job's own submitter ran. If it exported first, or rejected the model under stricter limits, the servers deleted the job, and the first command exited

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_command_identity.py::test_command_on_a_copy_does_not_redirect_the_running_job`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_command_on_a_copy_does_not_redirect_the_running_job`
 
 Someone submitted a running job's options with a copy of its input, interrupted that command, and deleted the copy. The job paused, although its input
 was intact. After a late file its own command exited with 6. This was a regression of [the fix for moved input](same-input-refused-with-other-paths.md),

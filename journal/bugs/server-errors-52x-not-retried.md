@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_store_requests.py::test_nonstandard_server_errors_are_retried`
+- **Test:** `tests/cluster/object_store/test_store_requests.py::test_nonstandard_server_errors_are_retried`
 
 The retried statuses were a list, which lacked those of Cloudflare's gateways.
 

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** an earlier benchmark
-- **Test:** `tests/cluster/test_server_saturation.py::test_servers_that_share_a_disk_do_not_fill_it`, `tests/unit/server/wal_limits_test.cc::OtherServersOnTheDiskLimitTheWalButNotTheRows`, `tests/cluster/test_server_saturation.py::test_servers_pause_the_job_if_their_shared_disk_is_too_small`, `tests/cluster/test_server_saturation.py::test_replicas_move_off_a_shared_disk_that_is_too_small`
+- **Test:** `tests/cluster/servers/test_server_saturation.py::test_servers_that_share_a_disk_do_not_fill_it`, `tests/unit/server/wal_limits_test.cc::OtherServersOnTheDiskLimitTheWalButNotTheRows`, `tests/cluster/servers/test_server_saturation.py::test_servers_pause_the_job_if_their_shared_disk_is_too_small`, `tests/cluster/servers/test_server_saturation.py::test_replicas_move_off_a_shared_disk_that_is_too_small`
 
 Four servers with pushes of 300,000 keys shared one tmpfs, with one run for each size. The job finished with 400 and 200
 MB. With 140 and 100 MB a server exited with "No space left on device". All of these are far below the `6R + 4 GiB` for

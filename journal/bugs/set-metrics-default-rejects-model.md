@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** a tester of the fixes for jobs
-- **Test:** `tests/cluster/test_custom_validation.py::test_omitted_label_sum_is_that_of_the_validation_rows`
+- **Test:** `tests/cluster/clients/test_custom_validation.py::test_omitted_label_sum_is_that_of_the_validation_rows`
 
 A Python validation unit called `set_metrics(example_count, loss_sum)`. The default `label_sum=0` stood for "absent", so the gate took
 every label for 0 and the best constant's loss for 0, and rejected the model, as release 0.3.0 does.

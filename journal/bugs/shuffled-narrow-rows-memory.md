@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Reassignment
 - **Found by:** the tester of resource limits
-- **Test:** `tests/cluster/test_reassignment.py::test_shuffled_narrow_rows_stay_within_the_input_memory`
+- **Test:** `tests/cluster/input/test_reassignment.py::test_shuffled_narrow_rows_stay_within_the_input_memory`
 
 The budget counts 10 bytes for each entry, but each block of a shuffled unit, which may be one row, took about 350
 more, in a `StoredBatch` of its own. Counting those would multiply the scans of a split. The scan's threads now append

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`; `tests/cluster/test_reassignment.py::test_lost_shuffled_unit_of_a_long_object_starts_in_time` (expected to fail for zstd, and for ten commits with gzip)
+- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`; `tests/cluster/input/test_reassignment.py::test_lost_shuffled_unit_of_a_long_object_starts_in_time` (expected to fail for zstd, and for ten commits with gzip)
 - **Known issue:** With several GB of shuffled remote zstd or gzip, a lost worker's units can start again after more than 10 s, and stop the job until then.
 
 A shuffled unit has blocks from up to 256 ranges, and each range of a compressed file cost that file's prefix.

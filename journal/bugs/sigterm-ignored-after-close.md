@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_worker_process.py::test_close_returns_sigterm_to_the_program`
+- **Test:** `tests/cluster/clients/test_worker_process.py::test_close_returns_sigterm_to_the_program`
 
 The loop variable kept the runtime alive, and only the runtime's destructor restored the signal's action. It also overwrote a
 handler that the program had installed later.

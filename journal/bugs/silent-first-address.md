@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the deployment
-- **Test:** `tests/cluster/test_coordinator_health.py::test_coordinator_starts_and_is_ready_despite_its_name`
+- **Test:** `tests/cluster/coordinators/test_coordinator_health.py::test_coordinator_starts_and_is_ready_despite_its_name`
 
 A request to a peer's membership port had 2 s in all, which the first address used up, and each retry started there
 again.

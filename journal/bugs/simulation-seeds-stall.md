@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the simulation, and the tester of the core
-- **Test:** `tests/unit/coordinator/placement_test.cc::ALostReplicaReturnsToItsRetiredHolderIfNoServerHasRoom`, `ServersThatHeldAllReplicasTakeThemBackFromALostNewServer`, `tests/cluster/test_simulation_seeds.py::test_simulated_jobs_finish_and_regain_their_replicas`
+- **Test:** `tests/unit/coordinator/placement_test.cc::ALostReplicaReturnsToItsRetiredHolderIfNoServerHasRoom`, `ServersThatHeldAllReplicasTakeThemBackFromALostNewServer`, `tests/cluster/workers/test_simulation_seeds.py::test_simulated_jobs_finish_and_regain_their_replicas`
 
 At c0ee4e6, the seeds 30528, 39894, 55439 and 66895 timed out waiting for the seal, and 6941, 14116 and 98305 never regained their redundancy.
 Their "P5: the replicas differ" only followed from the timeout, after which the simulation exports nothing.

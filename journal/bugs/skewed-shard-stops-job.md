@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_server_memory.py::test_lost_replica_is_placed_by_its_own_size`, `tests/unit/coordinator/placement_test.cc::ALargeShardGoesOnlyToAServerWithRoomForIt`
+- **Test:** `tests/cluster/servers/test_server_memory.py::test_lost_replica_is_placed_by_its_own_size`, `tests/unit/coordinator/placement_test.cc::ALargeShardGoesOnlyToAServerWithRoomForIt`
 
 A custom job had 250 MiB of rows in one of 24 shards. After the loss of one of three servers it waited, because "its replicas need
 1376 MiB of memory". Placement took the highest of the servers' mean replica sizes for the size of every replica. The rebalancing and

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_name_resolution.py::test_coordinator_rejoins_although_every_lookup_is_slow`, `test_coordinator_rejoins_once_lookups_succeed_again`
+- **Test:** `tests/cluster/coordinators/test_name_resolution.py::test_coordinator_rejoins_although_every_lookup_is_slow`, `test_coordinator_rejoins_once_lookups_succeed_again`
 - **Known issue:** While every lookup of the names in `--coordinators` takes over 1.5 s, a restarted coordinator cannot rejoin etcd. It keeps trying, and the job continues while the other two run.
 
 The only name server answered after 2.5 s. The restarted coordinator's etcd failed eight times with "cannot fetch cluster info from peer urls",

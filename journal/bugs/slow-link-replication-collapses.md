@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_server_changes.py::test_replicas_are_copied_once_over_a_slow_link`
+- **Test:** `tests/cluster/servers/test_server_changes.py::test_replicas_are_copied_once_over_a_slow_link`
 
 One of two servers restarted on an empty disk, with 103 MB of rows to copy. At 100 Mbit/s that took under 9 s and 104 MB. At
 40 Mbit/s it should take 21 s; after 114 and 117 s, in two runs, 564 and 582 MB had been sent, and 16 of 24 shards still had one copy.

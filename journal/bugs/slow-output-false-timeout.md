@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the fixes
-- **Test:** `tests/cluster/test_command_identity.py::test_export_that_makes_progress_does_not_time_out`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_export_that_makes_progress_does_not_time_out`
 
 On a single-threaded `bindfs` with 3 s for each `fsync`, `submit --outage-timeout-seconds 5` exited with 1. Release 0.3.0 finished.
 

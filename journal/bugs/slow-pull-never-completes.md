@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_server_changes.py::test_large_pull_completes_over_slow_links`
+- **Test:** `tests/cluster/servers/test_server_changes.py::test_large_pull_completes_over_slow_links`
 
 A pull of 24 MB over 8 Mbit/s had received 138 MB after 140 s, and had not returned. A request's timeout assumed at least 1.25 MB/s, and only a complete
 frame counted as a sign of life, so each reply was discarded while it arrived. 0.3.0 has this too.

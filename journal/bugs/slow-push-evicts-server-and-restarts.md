@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the fixes to scheduling
-- **Test:** `tests/cluster/test_server_changes.py::test_large_push_completes_over_a_slow_uplink`
+- **Test:** `tests/cluster/servers/test_server_changes.py::test_large_push_completes_over_a_slow_uplink`
 - **Known issue:** A push that takes over about 20 s on a worker's uplink can evict a healthy server, and be repeated for minutes.
 
 The only worker pushed 8 MB to two replicas over 6 Mbit/s, which needs 22 s. It had not returned after 130 s in 5 of 5 runs, and a healthy server was evicted after about 36 s.

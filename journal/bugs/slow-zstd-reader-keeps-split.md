@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Reassignment
 - **Found by:** the tester of the fixes to reassignment
-- **Test:** `tests/cluster/test_reassignment.py::test_faster_standby_replaces_the_reader_of_a_zstd_frame` (with SPOTPS_LONG_TESTS=1; expected to fail with latency)
+- **Test:** `tests/cluster/input/test_reassignment.py::test_faster_standby_replaces_the_reader_of_a_zstd_frame` (with SPOTPS_LONG_TESTS=1; expected to fail with latency)
 - **Known issue:** Until some read has finished, a worker with a slow link keeps a large remote zstd file in time order, if its frames are short or the standby needs over 1 s to reach the first seek point.
 
 The first of four workers had a link of 4 MB/s, and trained all of a frame of 106 MB, in 30 to 39 s. 0.3.0 replaced it, and took 6 to 8 s. This is a regression

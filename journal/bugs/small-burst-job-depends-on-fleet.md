@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the fixes to input limits
-- **Test:** `tests/cluster/test_input_limits.py::test_small_job_with_a_burst_of_new_keys_has_one_partition`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_small_job_with_a_burst_of_new_keys_has_one_partition`
 
 An `fm` job of 720,896 rows with a burst of 2.9 million keys predicted differently, by up to 0.0078, with one and with four workers. No release had this bug.
 [Dividing its units](burst-pauses-converted-input.md) multiplied its partitions, and only a job with one partition gets the staleness bound 0.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_small_jobs.py::test_model_is_the_same_on_any_number_of_servers`, `tests/cluster/test_small_jobs.py::test_small_units_run_one_at_a_time` and `tests/cluster/test_small_jobs.py::test_small_job_with_many_epochs_runs_one_unit_at_a_time`
+- **Test:** `tests/cluster/models/test_small_jobs.py::test_model_is_the_same_on_any_number_of_servers`, `tests/cluster/models/test_small_jobs.py::test_small_units_run_one_at_a_time` and `tests/cluster/models/test_small_jobs.py::test_small_job_with_many_epochs_runs_one_unit_at_a_time`
 
 With 5 servers instead of 3, the weights differed by up to 0.01. The default shard count followed the servers,
 and the shards set the order of a push's keys, on which their stochastic rounding depends. Rounding by key

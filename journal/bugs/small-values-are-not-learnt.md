@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_feature_values.py::test_scaling_a_real_column_does_not_change_the_loss`
+- **Test:** `tests/cluster/models/test_feature_values.py::test_scaling_a_real_column_does_not_change_the_loss`
 - **Known issue:** A real column whose values are below 1e-12 is not learnt, nor one below 1e-8 that is weak or has few distinct values. Multiply it by a constant first.
 
 A column with values near 1e-6 added nothing to the model: log-loss 0.535 instead of 0.421. A run scales a key

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the property test of random tables
-- **Test:** `tests/cluster/test_random_tables.py::test_unclosed_quote_after_a_backslash_escape_is_not_skipped`
+- **Test:** `tests/cluster/input/test_random_tables.py::test_unclosed_quote_after_a_backslash_escape_is_not_skipped`
 
 Only RFC 4180 decided whether a quote was unclosed. After `\"` it often is not, so the line was read with literal quotes, or skipped under
 `--max-bad-rows`, or refused without naming `--quoting`.

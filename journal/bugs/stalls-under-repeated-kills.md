@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** an earlier check of the history
-- **Test:** `tests/cluster/test_server_memory.py::test_server_whose_rows_fill_its_memory_replays_a_larger_wal`
+- **Test:** `tests/cluster/servers/test_server_memory.py::test_server_whose_rows_fill_its_memory_replays_a_larger_wal`
 
 Before 0.2.0, killing all servers every 4.1 s on an overloaded machine stalled commits for 19 s.
 

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_publication.py::test_status_412_keeps_the_sealed_job`
+- **Test:** `tests/cluster/jobs/test_publication.py::test_status_412_keeps_the_sealed_job`
 
 Every 412 became `kFailedPrecondition`, which the export took for "a value is not finite". The job failed, and the servers deleted
 it.

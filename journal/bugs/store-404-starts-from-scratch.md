@@ -4,10 +4,10 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_publication.py::test_status_404_of_a_listing_is_no_empty_listing`
+- **Test:** `tests/cluster/jobs/test_publication.py::test_status_404_of_a_listing_is_no_empty_listing`
 
 A gateway's 404 for a listing page became `kNotFound`, and then an empty list. This kind of bug had occurred before, so all places
-in `src/object_store` and `src/submit` that turn a status into an answer were read. `tests/cluster/test_faulty_nights.py` tries
+in `src/object_store` and `src/submit` that turn a status into an answer were read. `tests/cluster/jobs/test_faulty_nights.py` tries
 nine faults on six kinds of request, and duplicated, killed and repeated commands; 4 of its 7 cases failed on 0.3.0.
 
 | Response | Was taken for | Now |

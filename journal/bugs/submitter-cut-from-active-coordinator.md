@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the coordinators
-- **Test:** `tests/cluster/test_job_end_faults.py::test_submitter_that_cannot_reach_the_active_coordinator_exports`
+- **Test:** `tests/cluster/jobs/test_job_end_faults.py::test_submitter_that_cannot_reach_the_active_coordinator_exports`
 
 The standbys redirected the submitter to the active coordinator until `--outage-timeout-seconds` had passed, and the job stayed
 sealed. They reported redirected servers and workers, so that the active coordinator could resign, but no submitter.

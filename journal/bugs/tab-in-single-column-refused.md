@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** generated files
-- **Test:** `tests/cluster/test_multiline_cells.py::test_refusal_of_a_tab_in_a_single_column_names_the_option`
+- **Test:** `tests/cluster/input/test_multiline_cells.py::test_refusal_of_a_tab_in_a_single_column_names_the_option`
 
 A header of one name has no separator, so the file counts as tab-separated, as in 0.3.0. The refusal stays, because the input is ambiguous:
 a tab-separated table whose header omits its column of row names, as R writes it, has the same bytes.

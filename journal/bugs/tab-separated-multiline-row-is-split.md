@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** generated files
-- **Test:** `tests/cluster/test_multiline_cells.py::test_ambiguous_lines_are_refused`
+- **Test:** `tests/cluster/input/test_multiline_cells.py::test_ambiguous_lines_are_refused`
 - **Known issue:** A tab-separated row with a quoted newline is read as several rows if each of its lines has all columns; pass `--quoting double --multiline-rows`.
 
 Of 3,000 generated files with multiline cells, 7 had a wrong number of predictions, as with 0.3.0. All were tab-separated, and all are right with these options.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the last fixes
-- **Test:** `tests/cluster/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail for small files); `test_several_zstd_frames_on_a_shared_link_take_under_twice_their_transfer_time` (likewise); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
+- **Test:** `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail for small files); `test_several_zstd_frames_on_a_shared_link_take_under_twice_their_transfer_time` (likewise); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
 - **Known issue:** If the workers share a link of about 6 MB/s and read several compressed files in time order, commits can stop for about 20 s with files below 32 MiB, and files that are each one long zstd frame can take over twice as long as in 0.3.0.
 
 Three workers read eight gzip files of 41 MB. Commits stopped for 15 and 26 s after a kill, and for 26 and 30 s without one, as in 0.3.0. With one file they stop for 2 s.

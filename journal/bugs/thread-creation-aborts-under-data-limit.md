@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the fixes to reassignment
-- **Test:** `tests/cluster/test_input_limits.py::test_worker_on_shuffled_text_survives_a_data_limit`
+- **Test:** `tests/cluster/input/test_input_limits.py::test_worker_on_shuffled_text_survives_a_data_limit`
 
 Under `ulimit -d` of 300 MiB, `spotps worker` aborted on 193 MB of shuffled remote text, as in 0.3.0. The limit counts 8 MiB for each thread's stack,
 and the free blocks of the worker's heap, which was never trimmed.

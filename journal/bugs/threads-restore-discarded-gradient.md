@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/test_row_gradients.py::test_concurrent_backward_pass_restores_no_discarded_one`
+- **Test:** `tests/cluster/clients/test_row_gradients.py::test_concurrent_backward_pass_restores_no_discarded_one`
 
 After `zero_grad()`, 8 passes on threads also pushed the discarded pass in 2 of 400 units; 0.3.0 always pushes it. One pass saw another's
 [flag](backward-after-restore-pushes-discarded-gradient.md) before that was recorded, and concluded that the program had replaced the gradient.

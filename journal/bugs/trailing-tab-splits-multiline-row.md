@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** generated files
-- **Test:** `tests/cluster/test_multiline_cells.py::test_ambiguous_lines_are_refused`
+- **Test:** `tests/cluster/input/test_multiline_cells.py::test_ambiguous_lines_are_refused`
 
 Of 3,000 generated unlabeled files with multiline cells, 5 had a wrong number of rows, as with 0.3.0. A row may omit the header's trailing tab, and an unclosed quote
 in tab-separated text is literal, so the cell's first and last lines are both complete rows.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_command_identity.py::test_resumed_train_recognizes_its_model_below_the_data`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_resumed_train_recognizes_its_model_below_the_data`
 
 After one resume, the published command exited with 1, and a repetition after SIGTERM in the planning could not open an etcd file.
 The fix of [the wider bug](output-below-data-trains-twice.md) omitted `cluster/etcd-N/` from `kOutputFilePatterns`. It is added.

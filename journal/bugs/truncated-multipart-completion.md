@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the jobs
-- **Test:** `tests/cluster/test_publication.py::test_truncated_completion_of_an_upload_is_retried`
+- **Test:** `tests/cluster/jobs/test_publication.py::test_truncated_completion_of_an_upload_is_retried`
 
 The store sent `200 OK` and white space, and closed the connection. The submitter took any 2xx without `<Error>` for a success,
 and did not check the parts that it had written itself. It published, and the servers deleted the only copy.

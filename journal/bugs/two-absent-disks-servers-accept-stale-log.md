@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the author of the fix for returning disks
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_commits_survive_a_start_without_any_disk_that_has_seen_them`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_commits_survive_a_start_without_any_disk_that_has_seen_them`
 - **Known issue:** If two coordinators start on empty directories and no server's disk is newer than the third's log, the job continues from that log, and later acknowledged units run again, even if the two disks return. The model has each unit once.
 
 This is what remains of [the loss of two disks](two-emptied-disks-discard-commits.md). A server stores its log position with each staged

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_input_consistency.py::test_unlabeled_address_with_commas_is_one_row`
+- **Test:** `tests/cluster/input/test_input_consistency.py::test_unlabeled_address_with_commas_is_one_row`
 
 Without a label, each inner line with one comma, such as `Springfield, IL`, counted as a complete row that stray quotes had joined.
 

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_unmounted_disks.py`, `tests/unit/etcd/seed_selection_test.cc`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py`, `tests/unit/etcd/seed_selection_test.cc`
 
 One coordinator was down while 200 pushes were acknowledged. Everything stopped, and the other two started on empty
 directories. The third's log, with about 100 of 300 pushes, became the seed. The servers paused the job, and `submit` said that its

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/test_coordinator_recovery.py::test_two_hung_members_are_replaced`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_two_hung_members_are_replaced`
 
 With two etcd processes stopped by SIGSTOP under running coordinators, the job made no progress. A hung member was
 replaced only while both peers had a leader.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/test_multiline_cells.py::test_indented_json_cell_is_one_row_without_labels`
+- **Test:** `tests/cluster/input/test_multiline_cells.py::test_indented_json_cell_is_one_row_without_labels`
 
 A regression from the fix for [stray quotes](stray-quotes-merge-rows.md): under two columns, each line that ends with a comma looked like a row.
 [The first fix](multiline-json-cell-refused.md) depended on a label.

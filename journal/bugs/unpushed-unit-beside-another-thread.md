@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the review of the journal
-- **Test:** `tests/cluster/test_worker_process.py::test_loop_that_never_pushes_fails_its_unit_beside_an_idle_thread`
+- **Test:** `tests/cluster/clients/test_worker_process.py::test_loop_that_never_pushes_fails_its_unit_beside_an_idle_thread`
 
 With one sleeping thread in the process, the only worker's loop held its first unit for the whole 200 s of the run, without an
 error. `units()` could not tell a unit that the loop forgot from one that it had handed to another thread.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the fixer of the jobs, from a tester's lead
-- **Test:** `tests/cluster/test_command_identity.py::test_url_without_a_version_is_compared_by_its_contents`
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_url_without_a_version_is_compared_by_its_contents`
 
 A server sent neither an ETag nor `Last-Modified`, or the ETag `""`. After the file was replaced by another of the same size, the same
 command exported the earlier file's sealed job, or said "already published", and exited with 0. Two absent versions compared equal.

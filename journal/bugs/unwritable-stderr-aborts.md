@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_standard_error.py::test_exit_status_with_unwritable_standard_error`
+- **Test:** `tests/cluster/jobs/test_standard_error.py::test_exit_status_with_unwritable_standard_error`
 
 With `2>/dev/full`, a repeated, a rejected and a refused `submit` ended with SIGABRT instead of 0, 3 and 1, because
 `fmt::print` throws if its write fails.

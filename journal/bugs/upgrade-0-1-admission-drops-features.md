@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/test_upgrade.py::test_job_of_several_epochs_admits_the_keys_of_its_release`
+- **Test:** `tests/cluster/jobs/test_upgrade.py::test_job_of_several_epochs_admits_the_keys_of_its_release`
 
 The finished model lacked 49% to 98% of its features, and the command exited with 0. This was a regression from
 [counting only the first epoch](admission-counts-every-epoch.md); no release has it.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients and reassignment
-- **Test:** `tests/unit/table/window_optimizer_test.cc`: `OnlyVersion0MovesAValueWithoutAGradient`, `OnlyVersion0TakesAKeyThatIsNotAdmittedForPresent`; `tests/cluster/test_upgrade.py::test_job_of_release_0_3_keeps_its_bits`
+- **Test:** `tests/unit/table/window_optimizer_test.cc`: `OnlyVersion0MovesAValueWithoutAGradient`, `OnlyVersion0TakesAKeyThatIsNotAdmittedForPresent`; `tests/cluster/jobs/test_upgrade.py::test_job_of_release_0_3_keeps_its_bits`
 
 The fixes for [frozen parameters](dense-frozen-parameters-change.md) and for [keys that are not
 admitted](assign-if-absent-lost-before-admission.md) changed how a server applies a commit. After an upgrade it

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the input
-- **Test:** `tests/cluster/test_value_spellings.py::test_two_spellings_have_one_key`
+- **Test:** `tests/cluster/input/test_value_spellings.py::test_two_spellings_have_one_key`
 
 `1e+05`, `3e3`, `-0.0`, `2024-01-31T23:00Z`, `01:00:00+00`, escaped quotes in array literals and indented JSON each had a key of their own.
 They are now normalized. An exponent without a point counts only among whole numbers, in its shortest form and below 2^63, so `12e34567`

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the fixes to input and clients
-- **Test:** `tests/cluster/test_value_spellings.py::test_warm_start_on_null_durations_keeps_their_unit`, `tests/cluster/test_value_spellings.py::test_warm_start_keeps_the_unit_of_durations`
+- **Test:** `tests/cluster/input/test_value_spellings.py::test_warm_start_on_null_durations_keeps_their_unit`, `tests/cluster/input/test_value_spellings.py::test_warm_start_keeps_the_unit_of_durations`
 
 `Predictor` gave 0.250 instead of 0.701. `update_column_profiles` replaced [the model's unit](predictor-refuses-durations.md) with the sample's, which was 0.
 

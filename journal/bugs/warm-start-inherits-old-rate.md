@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** the tester of upgrades
-- **Test:** `tests/cluster/test_inherited_settings.py::test_warm_start_drops_the_rates_of_release_0_1`
+- **Test:** `tests/cluster/models/test_inherited_settings.py::test_warm_start_drops_the_rates_of_release_0_1`
 
 The operator removed `--learning-rate 0.5`, as the changelog said, and the warm start took it from the model.
 The rate has another meaning since 0.2.0, so the log-loss was 0.543 instead of 0.50, and the model was

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Built-in models
 - **Found by:** the tester of the built-in models
-- **Test:** `tests/cluster/test_row_weights.py::test_scaling_all_weights_does_not_change_the_model`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_scaling_all_weights_does_not_change_the_model`
 
 With rare clicks of weight 3, a published model predicted 0.60 of the weighted clicks, and 1.13 with all
 weights doubled.

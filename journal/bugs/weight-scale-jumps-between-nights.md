@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_row_weights.py::test_warm_start_tolerates_a_smaller_share_of_heavy_rows`
+- **Test:** `tests/cluster/models/test_row_weights.py::test_warm_start_tolerates_a_smaller_share_of_heavy_rows`
 
 [The cap on the weights](heavy-tailed-weights-underfit.md) was their 90th percentile, so the scale fell a hundredfold when rows of weight 1000 went from 11% to 9%. The
 inherited accumulators then counted for almost nothing.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the fixes to input and clients
-- **Test:** `tests/cluster/test_label_weights.py::test_repeated_first_index_is_no_label_for_a_model_with_weights`
+- **Test:** `tests/cluster/input/test_label_weights.py::test_repeated_first_index_is_no_label_for_a_model_with_weights`
 - **Known issue:** For a `label:weight` model, unlabeled LIBSVM rows that all start with the index 0 or 1 lose that feature if one row repeats its index. Start every row with the label 0.
 
 One such row made 201 of 201 predictions wrong, with exit status 0. `detect_ignored_weights` takes a repetition as proof of a label. With 20% of such rows, 0.3.0 is wrong too.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the client fixes
-- **Test:** `tests/cluster/test_wheel_requirements.py::test_module_needs_no_newer_libstdcxx_than_that_of_gcc_11`
+- **Test:** `tests/cluster/deployment/test_wheel_requirements.py::test_module_needs_no_newer_libstdcxx_than_that_of_gcc_11`
 
 A regression from [wheel-loads-system-libstdcxx](wheel-loads-system-libstdcxx.md), since which the environment's libstdc++ takes
 precedence over the system's. Undoing that would break conda's Arrow in every current environment, so it stays.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the limits
-- **Test:** `tests/cluster/test_input_verification.py::test_file_with_ten_thousand_columns_is_trained_on`
+- **Test:** `tests/cluster/input/test_input_verification.py::test_file_with_ten_thousand_columns_is_trained_on`
 
 The settings repeated the schema as uncompressed text, beside a workload that was just too small to be compressed. A text above 64
 KiB is now replaced by its column count and fingerprint. A resume computes that setting from both workloads, so earlier jobs are

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/test_unmounted_disks.py::test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log`
 
 A [provisional branch](two-emptied-disks-discard-commits.md) with every commit rebalanced to two new servers, and was then withdrawn for a
 [longer log](returning-disks-with-equal-work-lose-job.md). In 3 of 10 runs, 2 to 4 of 24 shards had no intact copy. Release 0.3.0 withdraws nothing.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** a tester
-- **Test:** `tests/cluster/test_job_end_faults.py::test_worker_that_misses_the_end_exits_with_the_outcome_of_its_job`
+- **Test:** `tests/cluster/jobs/test_job_end_faults.py::test_worker_that_misses_the_end_exits_with_the_outcome_of_its_job`
 
 A worker was paused until its job was exported and the next one had started. Its hello was refused with "job ... has ended", which
 did not name the outcome, so it exited as after a failure.

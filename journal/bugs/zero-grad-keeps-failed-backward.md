@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the fixes to input and clients
-- **Test:** `tests/cluster/test_network_state.py::test_zero_grad_discards_the_gradients_of_a_failed_backward_pass`, `tests/cluster/test_row_gradients.py::test_unobserved_reset_discards_a_backward_pass`
+- **Test:** `tests/cluster/clients/test_network_state.py::test_zero_grad_discards_the_gradients_of_a_failed_backward_pass`, `tests/cluster/clients/test_row_gradients.py::test_unobserved_reset_discards_a_backward_pass`
 - **Known issue:** As in 0.3.0, an embedding's gradients survive `grad.data.zero_()`, and `zero_grad(set_to_none=False)` of a `foreach` optimizer or directly after an assignment to `grad`.
 
 A unit pushed 6 where `torch.nn.Embedding` has the gradient 1, as in 0.3.0. After an error autograd skips its queued callbacks, so the pending gradients joined

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/test_frozen_embedding.py::test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalization`, `tests/cluster/test_frozen_embedding.py::test_state_loads_into_a_module_without_the_embedding`
+- **Test:** `tests/cluster/clients/test_frozen_embedding.py::test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalization`, `tests/cluster/clients/test_frozen_embedding.py::test_state_loads_into_a_module_without_the_embedding`
 - **Known issue:** Unlike in 0.3.0, `state_dict()` has an entry for each embedding, so loading it into a module without the embedding needs `strict=False`.
 
 [The placeholder](placeholder-breaks-parameter-loops.md) has the value 0, where a square root has no derivative, and had the gradient 0, which cannot be normalized.

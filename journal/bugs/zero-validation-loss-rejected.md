@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/test_custom_validation.py::test_only_reported_losses_count`
+- **Test:** `tests/cluster/clients/test_custom_validation.py::test_only_reported_losses_count`
 
 A sum of 0 stood for "not reported", and a unit that reported nothing counted as rows of loss 0 if any other reported.
 `UnitMetrics::has_loss` now says whether a loss was reported, and only such units count. Python's `set_metrics` reports none

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the fixes to reassignment
-- **Test:** `tests/cluster/test_reassignment.py::test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_loss` (with SPOTPS_LONG_TESTS=1)
+- **Test:** `tests/cluster/input/test_reassignment.py::test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_loss` (with SPOTPS_LONG_TESTS=1)
 
 Three workers shared 6 or 8 MB/s for one frame of 212 MB in time order, and the reader was killed at about 50%. Commits stopped for 22 to 50 s in
 six of seven runs, and the file was read 4 to 5 times. Counts were exact. With `--unit-size 1000` they stopped for 5.1 s, and at 25 MB/s for 4.1 s.

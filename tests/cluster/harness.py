@@ -12,6 +12,7 @@ from pathlib import Path
 from check_integer_sums import read_commits
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+FIXTURE_DIRECTORY = Path(__file__).resolve().parent / "fixtures"
 SPOTPS_BINARY = Path(os.environ.get("SPOTPS_BINARY", REPOSITORY_DIRECTORY / "build" / "spotps"))
 DEFAULT_TIMEOUT_SECONDS = 120
 

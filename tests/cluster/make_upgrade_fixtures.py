@@ -1,6 +1,6 @@
 """Makes the archives of upgrade_jobs.py with BUILD, an earlier release. After `make build`:
 
-    SPOTPS_BINARY=BUILD/spotps PYTHONPATH=BUILD/python:$PWD/tools \\
+    SPOTPS_BINARY=BUILD/spotps PYTHONPATH=BUILD/python:$PWD/tools:$PWD/tests/cluster/jobs \\
         /usr/bin/python3 tests/cluster/make_upgrade_fixtures.py RELEASE [JOB_NAME...]
 """
 

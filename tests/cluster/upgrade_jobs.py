@@ -13,6 +13,7 @@ from pathlib import Path
 
 import xxhash
 
+from harness import FIXTURE_DIRECTORY
 from test_resume_faults import LONG_LIST_FILE_COUNT, write_files
 
 RELEASES = ("0.1.0", "0.2.0")  # Their jobs are converted. Those of 0.3.0 open as they are.
@@ -46,7 +47,7 @@ def write_long_list_input(directory, encode=bytes):
 
 
 def get_archive_path(release, job_name):
-    return Path(__file__).with_name("upgrade") / f"{release}-{job_name}.tar.zst"
+    return FIXTURE_DIRECTORY / "upgrade" / f"{release}-{job_name}.tar.zst"
 
 
 def list_table_arguments(tables):

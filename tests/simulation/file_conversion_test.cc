@@ -28,7 +28,7 @@ constexpr protocol::LogIndex kLastCommitIndex = 5;
 
 uint64_t get_sum(protocol::LogIndex index) { return (2U << index) - (1U << kFirstCommitIndex); }
 
-// Writes the files of release 0.2.0 byte by byte. tests/cluster/test_upgrade.py has real ones.
+// Writes the files of release 0.2.0 byte by byte. tests/cluster/jobs/test_upgrade.py has real ones.
 class FileConversionTest : public testing::Test {
  protected:
   // Each slice also has empty_block_count blocks that add 0.

@@ -15,7 +15,7 @@ from harness import REPOSITORY_DIRECTORY, SPOTPS_BINARY
 def check_arrays(interpreter, major_version, directory):
     environment = {**os.environ, "PYTHONPATH": str(Path(spotps.__file__).parents[1]),
                    "SPOTPS_BINARY": str(SPOTPS_BINARY)}
-    subprocess.run([interpreter, Path(__file__).parent / "check_arrays.py", major_version],
+    subprocess.run([interpreter, Path(__file__).parents[1] / "check_arrays.py", major_version],
                    cwd=directory, env=environment, check=True, timeout=120)
 
 

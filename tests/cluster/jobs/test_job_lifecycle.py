@@ -4,11 +4,10 @@ import gzip
 import shutil
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 
-from harness import pause_processes, read_export, run_spotps, wait_until
+from harness import FIXTURE_DIRECTORY, pause_processes, read_export, run_spotps, wait_until
 from input_files import check_feature_counts, count_features, generate_criteo_text
 from integer_job import check_job_result, make_job_arguments
 from standing_cluster import StandingCluster
@@ -333,7 +332,7 @@ def test_cancelled_train_deletes_its_state(start_train):
 def test_job_left_by_release_0_1_0_finishes(start_train, tmp_path):
     """The archive is what `train` of 0.1.0 left when it was killed after 45 or more commits."""
     (tmp_path / "out").mkdir()
-    subprocess.run(["tar", "-xf", Path(__file__).with_name("unfinished-job-0.1.0.tar.gz"),
+    subprocess.run(["tar", "-xf", FIXTURE_DIRECTORY / "unfinished-job-0.1.0.tar.gz",
                     "--no-same-owner", "-C", tmp_path / "out"], check=True)
     train = start_train(*make_job_arguments(30, 50), "--shards", 3)
     train.wait_for_success()

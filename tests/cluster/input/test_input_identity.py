@@ -2,12 +2,11 @@
 
 import os
 import urllib.parse
-from pathlib import Path
 
 import pytest
 
 import spotps
-from harness import run_spotps
+from harness import FIXTURE_DIRECTORY, run_spotps
 from parquet_files import write_parquet_files
 from storage_server import StorageServer
 
@@ -50,6 +49,6 @@ def test_partitions_in_encoded_urls_have_the_local_keys(tmp_path, partition_urls
 
 def test_model_of_reading_version_2_keeps_its_predictions(partition_urls):
     """Version 0.3.0 trained the model on such URLs, and printed these predictions."""
-    output = run_spotps("predict", "--model", Path(__file__).parent / "reading-v2/model",
+    output = run_spotps("predict", "--model", FIXTURE_DIRECTORY / "reading-v2/model",
                         "--data", *partition_urls("/=")).stdout
     assert output.split() == ["0.27216962"] * 2 + ["0.75649256"] * 2

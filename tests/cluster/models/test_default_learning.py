@@ -2,12 +2,11 @@
 
 import json
 import subprocess
-from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness import SPOTPS_BINARY, run_spotps
+from harness import FIXTURE_DIRECTORY, SPOTPS_BINARY, run_spotps
 
 
 def run_train(directory, *arguments):
@@ -99,7 +98,7 @@ def test_order_decides_which_click_rate_a_drifting_log_gives(tmp_path, order_arg
 
 @pytest.mark.parametrize("name", ["criteo-lr", "csv-fm"])
 def test_warm_start_keeps_a_released_model(tmp_path, name):
-    directory = Path(__file__).parent / "models-v1" / name
+    directory = FIXTURE_DIRECTORY / "models-v1" / name
     settings = json.loads((directory / "model" / "model.json").read_text())["model_settings"]
     arguments = ["--learning-rate", 1e-9]
     if name == "csv-fm":

@@ -4,16 +4,15 @@ import gzip
 import json
 import shutil
 import subprocess
-from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness import make_command, read_export, run_spotps
+from harness import FIXTURE_DIRECTORY, make_command, read_export, run_spotps
 from model_files import INTERCEPT_KEY, load_records, write_libsvm
 
 # Written by the first version of the format. Never regenerate them.
-VERSION_1_DIRECTORY = Path(__file__).parent / "models-v1"
+VERSION_1_DIRECTORY = FIXTURE_DIRECTORY / "models-v1"
 CSV_DIRECTORY = VERSION_1_DIRECTORY / "csv-fm"
 CRITEO_DIRECTORY = VERSION_1_DIRECTORY / "criteo-lr"
 

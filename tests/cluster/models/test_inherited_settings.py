@@ -2,11 +2,11 @@
 
 import json
 import shutil
-from pathlib import Path
 
 import numpy as np
 import pytest
 
+from harness import FIXTURE_DIRECTORY
 from planted_clicks import FinishedJob, draw_clicks, write_csv
 
 
@@ -74,7 +74,7 @@ def test_warm_start_changes_the_penalties_of_an_inherited_optimizer(tmp_path):
 
 
 def test_warm_start_drops_the_rates_of_release_0_1(tmp_path):
-    directory = shutil.copytree(Path(__file__).parent / "models-v1" / "criteo-lr", tmp_path / "old")
+    directory = shutil.copytree(FIXTURE_DIRECTORY / "models-v1" / "criteo-lr", tmp_path / "old")
     manifest_path = directory / "model" / "model.json"
     manifest = json.loads(manifest_path.read_text())
     manifest["job_settings"] |= {"learning-rate": "0.5", "damping": "3"}

@@ -8,13 +8,13 @@ import signal
 import socket
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from coordinator_group import (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, CoordinatorGroup,
                                offset_address, run_etcdctl)
-from harness import allocate_loopback_host, is_running, pause_processes, run_spotps, wait_until
+from harness import (FIXTURE_DIRECTORY, allocate_loopback_host, is_running, pause_processes,
+                     run_spotps, wait_until)
 from integer_job import make_job_arguments
 
 WAIT_MESSAGE = "all coordinators are required"
@@ -139,7 +139,7 @@ def test_directories_of_earlier_releases_keep_their_last_write(start_spotps, tmp
                                                                erased_indexes):
     """In each archive, the cluster has been recovered once, member 2 lacks the last 3 keys, and no
     write follows the last key."""
-    archive_path = Path(__file__).with_name(f"coordinators-{version}.tar.zst")
+    archive_path = FIXTURE_DIRECTORY / f"coordinators-{version}.tar.zst"
     subprocess.run(["tar", "-xf", archive_path, "-C", tmp_path], check=True)
     group = CoordinatorGroup(start_spotps, tmp_path)
     group.acknowledged_count = 9

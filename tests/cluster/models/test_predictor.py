@@ -7,15 +7,12 @@ import io
 import random
 import types
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import spotps
-from harness import run_spotps
-
-TEST_DIRECTORY = Path(__file__).parent
+from harness import FIXTURE_DIRECTORY, run_spotps
 
 
 def train_model(directory, text, *arguments):
@@ -119,8 +116,8 @@ def test_libsvm_rows_equal_the_command(tmp_path, model_type, flag):
 
 
 def test_a_released_model_keeps_its_reading():
-    text = (TEST_DIRECTORY / "input-v1" / "clicks.csv").read_text()
-    model = TEST_DIRECTORY / "input-v1" / "model"
+    text = (FIXTURE_DIRECTORY / "input-v1" / "clicks.csv").read_text()
+    model = FIXTURE_DIRECTORY / "input-v1" / "model"
     predictor = spotps.Predictor(model)
     assert predictor.predict(read_csv_rows(text)).tolist() == predict_text(model, text)
     with pytest.raises(ValueError, match="expects the text"):

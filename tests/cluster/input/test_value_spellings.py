@@ -6,12 +6,12 @@ import decimal
 import gzip
 import json
 import shutil
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import spotps
+from harness import FIXTURE_DIRECTORY
 from parquet_files import write_parquet_files
 from planted_clicks import FinishedJob
 from test_value_keys import read_keys, run_convert
@@ -42,7 +42,7 @@ def write_values(path, values):
 
 def copy_released_model(directory, **schema_fields):
     """Returns a model of release 0.3.0 whose only column is named "value"."""
-    model = shutil.copytree(Path(__file__).parent / "reading-v2" / "model", directory / "model")
+    model = shutil.copytree(FIXTURE_DIRECTORY / "reading-v2" / "model", directory / "model")
     manifest = json.loads((model / "model.json").read_text())
     manifest["input_schema"] |= {"feature_columns": ["dmFsdWU="], "alphabets": [], **schema_fields}
     (model / "model.json").write_text(json.dumps(manifest))

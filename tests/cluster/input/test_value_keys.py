@@ -3,17 +3,16 @@
 import datetime
 import decimal
 import json
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import spotps
-from harness import run_spotps
+from harness import FIXTURE_DIRECTORY, run_spotps
 from model_files import load_feature_keys
 from parquet_files import write_parquet_files
 
-RELEASE_DIRECTORY = Path(__file__).parent / "reading-v1"
+RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "reading-v1"
 HOUR = datetime.datetime(2024, 1, 1, 5)
 INT96 = {"use_deprecated_int96_timestamps": True}
 

@@ -2,8 +2,8 @@
 
 This file also makes the archives, with BUILD, an earlier release:
 
-    SPOTPS_BINARY=BUILD/spotps PYTHONPATH=tools \\
-        /usr/bin/python3 tests/cluster/test_released_logs.py RELEASE
+    SPOTPS_BINARY=BUILD/spotps PYTHONPATH=tools:tests/cluster \\
+        /usr/bin/python3 tests/cluster/coordinators/test_released_logs.py RELEASE
 """
 
 import subprocess
@@ -14,7 +14,8 @@ from pathlib import Path
 import pytest
 
 from coordinator_group import CoordinatorGroup
-from harness import BackgroundProcess, allocate_loopback_host, is_running, make_command, wait_until
+from harness import (FIXTURE_DIRECTORY, BackgroundProcess, allocate_loopback_host, is_running,
+                     make_command, wait_until)
 from integer_job import check_job_result, make_integer_arguments
 
 PARTITION_COUNT = 8
@@ -22,7 +23,7 @@ CLOCK_COUNT = 600
 
 
 def get_archive_path(release):
-    return Path(__file__).with_name("upgrade") / f"{release}-truncated-log.tar.zst"
+    return FIXTURE_DIRECTORY / "upgrade" / f"{release}-truncated-log.tar.zst"
 
 
 def start_job(start_spotps, directory, server_arguments=()):

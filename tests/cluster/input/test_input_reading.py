@@ -2,15 +2,14 @@
 
 import gzip
 import random
-from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness import read_export, run_spotps
+from harness import FIXTURE_DIRECTORY, read_export, run_spotps
 
 # Written by spotps 0.1.0 from clicks.csv: `train --shards 2 --servers 2`, `predict` and `convert`.
-RELEASE_DIRECTORY = Path(__file__).parent / "input-v1"
+RELEASE_DIRECTORY = FIXTURE_DIRECTORY / "input-v1"
 SMALL_CLUSTER = ["--workers", 1, "--servers", 2, "--coordinator-count", 1]
 
 

@@ -2,21 +2,20 @@
 
 import copy
 import json
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 import spotps
 from custom_jobs import run_custom_job
-from harness import DEFAULT_TIMEOUT_SECONDS
+from harness import DEFAULT_TIMEOUT_SECONDS, FIXTURE_DIRECTORY
 
 torch = pytest.importorskip("torch")
 spotps_torch = pytest.importorskip("spotps.torch")
 torch.set_num_threads(1)
 
 # Written by spotps 0.3.0 from make_normalized_layer(): its model, and its state_dict as JSON.
-VERSION_2_DIRECTORY = Path(__file__).parent / "dense-v2"
+VERSION_2_DIRECTORY = FIXTURE_DIRECTORY / "dense-v2"
 
 
 def make_module(**buffers):

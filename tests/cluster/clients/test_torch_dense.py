@@ -2,19 +2,18 @@
 
 import copy
 import json
-from pathlib import Path
 
 import pytest
 
 import spotps
-from harness import DEFAULT_TIMEOUT_SECONDS
+from harness import DEFAULT_TIMEOUT_SECONDS, FIXTURE_DIRECTORY
 
 torch = pytest.importorskip("torch")
 spotps_torch = pytest.importorskip("spotps.torch")
 torch.set_num_threads(1)
 
 # Written by spotps 0.1.0. Each table stores make_layers(); in "*-frozen", without its first layer.
-VERSION_1_DIRECTORY = Path(__file__).parent / "dense-v1"
+VERSION_1_DIRECTORY = FIXTURE_DIRECTORY / "dense-v1"
 
 
 def make_layers():
