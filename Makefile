@@ -1,9 +1,10 @@
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
-# Each cluster test runs a dozen processes or more.
-TEST_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+# A cluster test runs a dozen processes or more, but mostly waits: it uses under one core on average.
+TEST_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
 
-.PHONY: demo build build-tests test test-sanitized test-threads test-etcd test-wheel install-optional lint deb wheel clean
+.PHONY: demo build build-tests build-sanitized build-threads test test-sanitized test-threads \
+  test-etcd test-wheel install-optional lint deb wheel clean
 
 build:
 	@tools/install-packages build
@@ -17,24 +18,28 @@ build-tests:
 
 test: build-tests
 	ctest --test-dir build --output-on-failure -j $(CORE_COUNT)
-	PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest -n $(TEST_JOB_COUNT)
+	PYTHONPATH=$(CURDIR)/build/python $(PYTHON) -m pytest -n $(TEST_JOB_COUNT) --durations=20
 
 # The unit tests and the scripted simulations, unoptimized so that inlining hides no ODR violation.
-test-sanitized:
+build-sanitized:
 	@tools/install-packages test
 	cmake -S . -B build-debug -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=ON \
 	  -U 'Protobuf_LIBRARY*' -DProtobuf_USE_STATIC_LIBS=ON \
 	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -D_GLIBCXX_ASSERTIONS -fsanitize=address,undefined -fno-sanitize-recover=all"
 	cmake --build build-debug -j $(CORE_COUNT) --target gtest_programs
+
+test-sanitized: build-sanitized
 	ctest --test-dir build-debug --output-on-failure -j $(CORE_COUNT) --label-regex gtest
 
 # A server with all its threads, under ThreadSanitizer. With __SANITIZE_THREAD__, Protobuf's headers
 # would not match its uninstrumented library.
-test-threads:
+build-threads:
 	@tools/install-packages test
 	cmake -S . -B build-threads -G Ninja -DSPOTPS_BUILD_TESTS=ON -DCMAKE_BUILD_TYPE=Debug -DSPOTPS_BUILD_PARQUET=OFF \
 	  -DCMAKE_CXX_FLAGS_DEBUG="-g1 -O1 -fsanitize=thread -Wno-tsan -U__SANITIZE_THREAD__ -DSPOTPS_THREAD_SANITIZER"
 	cmake --build build-threads -j $(CORE_COUNT) --target threaded_server_test
+
+test-threads: build-threads
 	build-threads/threaded_server_test
 
 # The tests of etcd's supervision, with the etcd of another Debian release.
