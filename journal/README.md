@@ -1,0 +1,127 @@
+# Journal
+
+One entry for each design decision: the problem, the options that were tried with their numbers, and what failed. An entry describes
+the code of its time; [the manual](../README.md#documentation) describes today's. [`bugs/`](bugs) has one record for each bug.
+
+## Protocol and commit log
+
+- [The clock belongs to the work](clock-belongs-to-the-work.md)
+- [Commit groups](commit-groups.md)
+- [Answering repeated commits, and keeping the history, in bounded memory](commit-outcomes-and-history.md)
+- [Electing a coordinator without leases](coordinator-failover.md)
+- [Talking to etcd](etcd-client.md)
+- [Following every etcd write with a second one](etcd-flushed-writes.md)
+- [Restarting etcd members without trusting their disks](etcd-membership.md)
+- [Recovering etcd through its public interfaces](etcd-public-interfaces.md)
+- [A restored etcd backup gave a wrong model](store-rollback.md)
+
+## Scheduling
+
+- [One rule for backup attempts](one-backup-rule.md)
+- [What each scheduling mechanism gains](scheduling-mechanisms.md)
+- [An attempt covers a run of units](runs-of-units.md)
+- [Assign early, grant late](splits.md)
+- [Parts of splits, for heavy models](split-parts.md)
+- [Moving late reads](late-reads.md)
+- [Unit sizes and order](unit-schedule.md)
+- [Bad worker, outage or bad unit](failure-policy.md)
+- [One failure detector, and admission under overload](timeouts-and-overload.md)
+- [Healthy peers on a stalled network, and a slow etcd](shared-silence.md)
+- [Internal rules and thresholds of 0.3.0](thresholds.md)
+
+## Servers and storage
+
+- [The row table](row-table.md)
+- [Rows beside their hashes](ordered-table.md)
+- [Row IDs](row-ids.md)
+- [Sorted hashes instead of row IDs](sorted-hashes.md)
+- [Page walks, pull groups and insertion in passes](page-walks.md)
+- [The write-ahead log and checkpoints](write-ahead-log.md)
+- [Disk space](disk-space.md)
+- [Tail latency and the spacing of checkpoints](tail-latency.md)
+- [400M keys: rate and held pulls](large-table.md)
+- [Server speed](server-speed.md)
+- [A server on all its cores](server-threads.md)
+- [A network thread for the server, and TLS on memory](server-network-thread.md)
+- [When to replace a server, and where its replicas go](replica-placement.md)
+- [Replicas in proportion to CPU speed](server-speeds.md)
+- [Placement by measured capacity](degraded-servers.md)
+
+## Workers and the network
+
+- [The worker's session](worker-session.md)
+- [Worker threads and the main job](worker-threads.md)
+- [Deduplication and the gradient](worker-compute.md)
+- [Packed runs, and what bounds the main job](packed-runs.md)
+- [Splits on one-core workers](one-core-workers.md)
+- [Slice format and the client's encoding](client-encoding.md)
+- [Singletons and small value formats](singletons.md)
+- [Sending to both replicas against forwarding from one](forwarding.md)
+- [Pull + push against ps-lite](pull-push.md)
+- [Credentials from one command](credentials.md)
+- [TLS handshakes on the event loop collapse a mass join](tls-handshake-storm.md)
+
+## Input
+
+- [Reading input as its owner means it](reading-input.md)
+- [Input speed](input-speed.md)
+- [Reading any range of any input](input-splitting.md)
+- [Reading whole splits](splits-input.md)
+- [Parquet](parquet.md)
+- [Input with slow seeks](remote-input.md)
+- [One policy for requests to a store](store-requests.md)
+
+## Models and quality
+
+- [The update rule](update-rule.md)
+- [The summed rule of release 0.1.0](summed-rule.md)
+- [The amplified local pass](amplified-pass.md)
+- [The search for rates, order and epochs](hyperparameter-search.md)
+- [Fitting the rates and the schedule to the input](fitting-the-input.md)
+- [Small inputs](small-inputs.md)
+- [The end of a job, and predicted clicks](job-end-and-calibration.md)
+- [The quality gate](quality-gate.md)
+- [A blind check of the default model quality](blind-quality-check.md)
+- [Deep models under delay](dense-optimizer.md)
+- [Validation and module state in custom jobs](custom-jobs.md)
+- [The model's contract](model-contract.md)
+- [Model files are the snapshot's bytes](model-files.md)
+
+## Jobs and operations
+
+- [The cluster outlives its jobs, and a job that cannot go on pauses](job-life-cycle.md)
+- [Unattended nights](unattended-nights.md)
+- [The submitter exports the model and loads a warm start](submitter-exports-and-loads.md)
+- [Models in the bucket](models-in-the-bucket.md)
+- [Converting the unfinished jobs of releases 0.1.0 and 0.2.0](converting-unfinished-jobs.md)
+- [Leaving nothing running after `train`](local-launcher.md)
+- [The dashboard is a client of the coordinator](dashboard.md)
+- [Naming the bottleneck](bottleneck.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Measurements of 0.1.0 and 0.2.0](earlier-measurements.md)
+- [Measurements of components](component-measurements.md)
+- [Tuning the peers](peers.md)
+- [The main job's start and exit](main-job-start-and-exit.md)
+- [The time outside training](outside-training.md)
+- [Scaling to 24 servers](scaling.md)
+- [Full-size nights](full-size-nights.md)
+- [The new data path on the fleet](fleet-data-path.md)
+- [The night from files, on the fleet](fleet-from-files.md)
+- [Version 0.3.0 on 800 machines](night-on-800-machines.md)
+- [Degraded machines among 24 servers](degraded-fleet.md)
+
+## Code and tests
+
+- [One directory, library and namespace per component](component-layout.md)
+- [Nodes behind four interfaces](node-interfaces.md)
+- [The deterministic simulation](simulation.md)
+- [The independent check](independent-check.md)
+- [Finding intermittent test failures](intermittent-failures.md)
+- [Loosened and changed tests](loosened-tests.md)
+- [The code against the contracts of etcd, S3, the clouds and the file formats](external-contracts.md)
+- [Contradictions between the documents of 0.3.0](contradictions.md)
+- [Trying the product from its documents alone](new-user-trial.md)
+- [The bugs of 0.3.0, and their fixes in 0.4.0](correctness-of-0.4.0.md)
