@@ -13,8 +13,12 @@
 
 namespace spotps {
 
+namespace models {
+class StoredModel;
+}  // namespace models
+
 // Scores rows of raw values with an lr, fm or mf model, as `spotps predict` scores a file.
-// Thread-safe. Copies share the model, whose files must not be modified while it is open.
+// Thread-safe. Copies share the model, which no later change of its files affects.
 class Predictor {
  public:
   // std::monostate is null. A typed value means the same as its text.
@@ -32,8 +36,12 @@ class Predictor {
 
   using Row = std::vector<Cell>;
 
-  // Verifies and indexes the model at this location, as --model names it.
+  // Copies, verifies and indexes the model at this location, as --model names it.
   static Result<Predictor> open(const std::string& model_location);
+
+  // For the Python package, which has loaded the model. Errors name model_location.
+  static Result<Predictor> open(const models::StoredModel& model,
+                                const std::string& model_location);
 
   // Returns the model's feature columns; none for LIBSVM. A field of a struct is "parent.field",
   // and a null cell named "parent" stands for all its fields.

@@ -29,9 +29,9 @@ class InputReader {
     reader_->prefetch_ranges({&range, 1});
   }
 
-  // model_directory may be empty. schema_json holds the column options, as a pb::InputSchema.
+  // stored_model may be null. schema_json holds the column options, as a pb::InputSchema.
   static Result<std::unique_ptr<InputReader>> open(const std::vector<std::string>& locations,
-                                                   const std::string& model_directory,
+                                                   const models::StoredModel* stored_model,
                                                    const std::string& scratch_directory,
                                                    bool has_labels,
                                                    const std::string& schema_json) {
@@ -40,10 +40,9 @@ class InputReader {
         !status.ok()) {
       return Status(ErrorCode::kInvalidArgument, std::string(status.message()));
     }
-    pb::ModelMetadata model;
-    if (!model_directory.empty()) {
-      ASSIGN_OR_RETURN(model, models::read_model_metadata(model_directory));
-    }
+    const pb::ModelMetadata& model = stored_model != nullptr
+                                         ? stored_model->get_metadata()
+                                         : pb::ModelMetadata::default_instance();
     const auto make_manifest = [&](pb::LabelType label_type) {
       return models::make_model_manifest(model.input_schema(),
                                          {.locations = locations,
@@ -97,10 +96,44 @@ void compute_product(const Examples& examples, size_t dimension, const Array<flo
       [&] { return kProduct(examples, dimension, view_array(input), output_values); }));
 }
 
+// Calls visit(name, array) for each array of examples.
+template <typename Visitor>
+void visit_arrays(Examples& examples, Visitor visit) {
+  visit("labels", examples.labels);
+  visit("weights", examples.weights);
+  visit("offsets", examples.offsets);
+  visit("keys", examples.keys);
+  visit("values", examples.values);
+  visit("fields", examples.fields);
+  visit("key_indexes", examples.key_indexes);
+  visit("distinct_keys", examples.distinct_keys);
+}
+
+py::dict copy_arrays(Examples& examples) {
+  py::dict state("field_count"_a = examples.field_count);
+  visit_arrays(examples, [&]<typename Value>(const char* name, const std::vector<Value>& values) {
+    state[name] = make_array<Value>(values);
+  });
+  return state;
+}
+
+// Inverts copy_arrays.
+Examples restore_examples(const py::dict& state) {
+  Examples examples;
+  examples.field_count = state["field_count"].cast<uint32_t>();
+  visit_arrays(examples, [&]<typename Value>(const char* name, std::vector<Value>& values) {
+    const auto array = state[name].cast<Array<Value>>();
+    values.assign(array.data(), array.data() + array.size());
+  });
+  return examples;
+}
+
 }  // namespace
 
 void bind_examples(py::module_& module) {
   py::class_<Examples, std::shared_ptr<Examples>>(module, "Examples")
+      .def(py::init(&restore_examples))
+      .def("copy_arrays", &copy_arrays)
       .def_readonly("field_count", &Examples::field_count)
       .def("get_row_count", &Examples::get_row_count)
       .def("copy_labels", make_array_getter(&Examples::labels))
@@ -116,14 +149,15 @@ void bind_examples(py::module_& module) {
       .def("sum_gradients_by_key", &compute_product<models::sum_gradients_by_key>, "dimension"_a,
            "input"_a, "output"_a.noconvert());
   py::class_<InputReader>(module, "InputReader")
-      .def(py::init([](const std::vector<std::string>& locations,
-                       const std::string& model_directory, const std::string& scratch_directory,
-                       bool has_labels, const std::string& schema_json) {
-        return unwrap_result(call_without_gil([&] {
-          return InputReader::open(locations, model_directory, scratch_directory, has_labels,
-                                   schema_json);
-        }));
-      }))
+      .def(
+          py::init([](const std::vector<std::string>& locations,
+                      const models::StoredModel* stored_model, const std::string& scratch_directory,
+                      bool has_labels, const std::string& schema_json) {
+            return unwrap_result(call_without_gil([&] {
+              return InputReader::open(locations, stored_model, scratch_directory, has_labels,
+                                       schema_json);
+            }));
+          }))
       .def("read_examples", [](InputReader& reader, uint32_t row_count) {
         return unwrap_result(call_without_gil([&] { return reader.read_examples(row_count); }));
       });

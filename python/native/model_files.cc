@@ -1,5 +1,8 @@
+#include <google/protobuf/util/json_util.h>
+
 #include "binding_support.h"
 #include "models/store/stored_model.h"
+#include "table/part_format.h"
 
 namespace spotps {
 namespace {
@@ -16,10 +19,8 @@ py::array view_part_file(const models::MappedPart& part) {
   return bytes;
 }
 
-// Returns the manifest, and the verified contents of each part by file name.
-std::pair<std::string, py::dict> open_model(const std::string& location) {
-  const models::StoredModel model =
-      unwrap_result(call_without_gil([&] { return models::StoredModel::open(location); }));
+// Returns the contents of each part by file name.
+py::dict view_part_files(const models::StoredModel& model) {
   const pb::ModelMetadata& metadata = model.get_metadata();
   const py::dict files;
   for (int table = 0; table < metadata.tables_size(); ++table) {
@@ -28,7 +29,34 @@ std::pair<std::string, py::dict> open_model(const std::string& location) {
           view_part_file(model.get_part(table, part));
     }
   }
-  return {models::format_model_metadata(metadata), files};
+  return files;
+}
+
+// Copies an unpickled model. records has the records of each part, by file name.
+Result<models::StoredModel> restore_model(const std::string& location, const std::string& manifest,
+                                          const std::map<std::string, Array<uint8_t>>& records) {
+  pb::ModelMetadata metadata;
+  const auto status = google::protobuf::util::JsonStringToMessage(manifest, &metadata);
+  if (!status.ok()) return Status(ErrorCode::kDataLoss, std::string(status.message()));
+  std::map<std::string, std::string> headers;
+  for (const pb::ModelTable& table : metadata.tables()) {
+    for (const pb::ModelPart& part : table.parts()) {
+      headers[part.file()] = table::make_part_header(table.spec(), part.row_count());
+    }
+  }
+  const auto read_part = [&](const pb::ModelPart& part, std::span<std::byte> file) {
+    const auto entry = records.find(part.file());
+    if (entry == records.end() ||
+        view_array(entry->second).size() + table::kPartHeaderBytes != file.size()) {
+      return make_error(ErrorCode::kDataLoss, "the pickle of {} lacks the {} rows of {}", location,
+                        part.row_count(), part.file());
+    }
+    std::memcpy(file.data(), headers.at(part.file()).data(), table::kPartHeaderBytes);
+    std::ranges::copy(std::as_bytes(view_array(entry->second)),
+                      file.begin() + table::kPartHeaderBytes);
+    return Status();
+  };
+  return models::StoredModel::copy_parts(metadata, location, read_part);
 }
 
 py::bytes read_file(const std::string& directory, const std::string& name) {
@@ -41,7 +69,20 @@ py::bytes read_file(const std::string& directory, const std::string& name) {
 }  // namespace
 
 void bind_model_files(py::module_& module) {
-  module.def("open_model", &open_model);
+  py::class_<models::StoredModel>(module, "StoredModel")
+      .def(py::init([](const std::string& location) {
+        return unwrap_result(call_without_gil([&] { return models::StoredModel::open(location); }));
+      }))
+      .def(py::init([](const std::string& location, const std::string& manifest,
+                       const std::map<std::string, Array<uint8_t>>& records) {
+        return unwrap_result(
+            call_without_gil([&] { return restore_model(location, manifest, records); }));
+      }))
+      .def("format_manifest",
+           [](const models::StoredModel& model) {
+             return models::format_model_metadata(model.get_metadata());
+           })
+      .def("view_part_files", &view_part_files);
   module.def("read_file", &read_file);
 }
 

@@ -4,6 +4,7 @@
 
 #include "binding_support.h"
 #include "data/features/time_text.h"
+#include "models/store/stored_model.h"
 
 namespace spotps {
 namespace {
@@ -107,8 +108,8 @@ Array<float> predict_rows(const Predictor& predictor, const py::list& dictionari
 
 void bind_predictor(py::module_& module) {
   py::class_<Predictor>(module, "Predictor")
-      .def(py::init([](const std::string& location) {
-        return unwrap_result(call_without_gil([&] { return Predictor::open(location); }));
+      .def(py::init([](const models::StoredModel& model, const std::string& location) {
+        return unwrap_result(call_without_gil([&] { return Predictor::open(model, location); }));
       }))
       .def("list_columns",
            [](const Predictor& predictor) {

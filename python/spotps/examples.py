@@ -7,7 +7,7 @@ import os
 import tempfile
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from typing import Union
+from typing import Any, Union
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +29,13 @@ class Examples:
     def __init__(self, native_examples: _native.Examples) -> None:
         self._native_examples = native_examples
         self.field_count = native_examples.field_count
+
+    def __getstate__(self) -> dict[str, Any]:
+        # Pickle protocols 0 and 1 abort in a pybind11 class, so pickle receives only its arrays.
+        return {**vars(self), "_native_examples": self._native_examples.copy_arrays()}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, _native_examples=_native.Examples(state["_native_examples"]))
 
     def __len__(self) -> int:
         return self._native_examples.get_row_count()
@@ -111,7 +118,7 @@ def read_examples(data: Locations, model: Model | None = None, *, row_count: int
         "list_columns": list_names(list_columns), "list_separator": list_separator,
         "crosses": [{"columns": list_names(cross)} for cross in crosses]}
     with tempfile.TemporaryDirectory(prefix="spotps-") as scratch_directory:
-        reader = _native.InputReader(list_locations(data), str(model.directory) if model else "",
+        reader = _native.InputReader(list_locations(data), model._stored_model if model else None,
                                      scratch_directory, has_labels, json.dumps(schema))
         while (native_examples := reader.read_examples(row_count)) is not None:
             if native_examples.get_row_count() > 0:

@@ -32,7 +32,7 @@ def view_records(part_file: NDArray[np.uint8]) -> NDArray[Any]:
 
 
 class ModelTable:
-    """One table of an exported model. Its rows are read into memory at first use."""
+    """One table of an exported model. Its rows are sorted at first use."""
 
     def __init__(self, files: dict[str, NDArray[np.uint8]], metadata: dict[str, Any]) -> None:
         specification = metadata["spec"]
@@ -84,19 +84,39 @@ class ModelTable:
 
 
 class Model:
-    """An exported model. model[name] is a table, and metadata is the content of model.json."""
+    """A private copy of an exported model, which its pickle contains too.
+
+    model[name] is a table, and metadata is the content of model.json.
+    """
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
-        manifest, files = _native.open_model(os.fspath(directory))
+        self._stored_model = _native.StoredModel(os.fspath(directory))
         self.directory: str | Path = os.fspath(directory) if is_url(directory) else Path(directory)
-        self.metadata: dict[str, Any] = json.loads(manifest)
-        tables = [ModelTable(files, table) for table in self.metadata["tables"]]
-        self.tables = {table.name: table for table in tables}
+        self.metadata: dict[str, Any] = json.loads(self._stored_model.format_manifest())
+        self.tables = self._view_tables()
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**vars(self), "_stored_model": self._stored_model.format_manifest()}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update({"directory": "", **state})  # 0.1.0 stored no directory.
+        # A pickle of a release before 0.5.0 has the manifest only as metadata.
+        manifest = state.get("_stored_model") or json.dumps(self.metadata)
+        records = {part["file"]: part_records.view(np.uint8)
+                   for table in json.loads(manifest)["tables"] for part, part_records
+                   in zip(table["parts"], self.tables[table["spec"]["name"]]._parts)}
+        self._stored_model = _native.StoredModel(str(self.directory), manifest, records)
+        self.tables = self._view_tables()
+
+    def _view_tables(self) -> dict[str, ModelTable]:
+        files = self._stored_model.view_part_files()
+        tables = json.loads(self._stored_model.format_manifest())["tables"]
+        return {table["spec"]["name"]: ModelTable(files, table) for table in tables}
 
     def __getitem__(self, name: str) -> ModelTable:
         return find_table(self.tables, name)
 
 
 def load_model(directory: str | os.PathLike[str]) -> Model:
-    """Opens a model's directory or s3:// URL. Raises Error if it is missing or corrupt."""
+    """Copies a model from a directory or s3:// URL. Raises Error if it is missing or corrupt."""
     return Model(directory)

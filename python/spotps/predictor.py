@@ -72,14 +72,24 @@ def convert_scalar(value: Any) -> Any:
 
 
 class Predictor:
-    """Scores rows with an lr, fm or mf model, as `spotps predict` scores a file. Thread-safe."""
+    """Scores rows with an lr, fm or mf model, as `spotps predict` scores a file. Thread-safe.
+
+    It holds a private copy of the model, and so does its pickle.
+    """
 
     def __init__(self, model: str | os.PathLike[str] | Model) -> None:
-        location = model.directory if isinstance(model, Model) else model
-        self._predictor = _native.Predictor(os.fspath(location))
+        self._model = model if isinstance(model, Model) else Model(model)
+        self._predictor = _native.Predictor(self._model._stored_model, str(self._model.directory))
         self._lowercase_columns = {name.lower() for name in self.columns}
         self._duration_units = {name.lower(): unit_ns for name, unit_ns
                                 in zip(self.columns, self._predictor.list_duration_units())}
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "_predictor"}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        Predictor.__init__(self, self._model)
 
     @property
     def columns(self) -> list[str]:

@@ -49,7 +49,7 @@ class Directory {
 
   virtual Result<uint64_t> get_file_size(const std::string& name) = 0;
 
-  // Maps a local file, or downloads a remote one into memory. Returns kDataLoss unless it has
+  // Copies a file into memory. Returns kDataLoss unless it has
   // byte_count bytes, which must not be 0.
   virtual Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,
                                                             uint64_t byte_count) = 0;

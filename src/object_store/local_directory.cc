@@ -1,9 +1,6 @@
 #include "object_store/local_directory.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -98,18 +95,9 @@ class LocalDirectory final : public Directory {
 
   Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,
                                                     uint64_t byte_count) override {
-    const std::string path = locate_file(name);
-    const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-    if (descriptor < 0) return make_errno_error("open", path);
-    const absl::Cleanup close_descriptor = [descriptor] { ::close(descriptor); };
-    struct stat attributes {};
-    if (::fstat(descriptor, &attributes) != 0) return make_errno_error("stat", path);
-    RETURN_IF_ERROR(compare_sizes(name, attributes.st_size, byte_count));
-    void* address = ::mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, descriptor, 0);
-    if (address == MAP_FAILED) return make_errno_error("map", path);
-    return std::shared_ptr<const std::byte>(
-        static_cast<const std::byte*>(address),
-        [address, byte_count](const std::byte*) { ::munmap(address, byte_count); });
+    const auto bytes = std::make_shared<std::vector<std::byte>>(byte_count);
+    RETURN_IF_ERROR(read_range(name, byte_count, 0, *bytes));
+    return std::shared_ptr<const std::byte>(bytes, bytes->data());
   }
 
   Status read_range(const std::string& name, uint64_t file_size, uint64_t offset,

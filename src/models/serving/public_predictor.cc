@@ -68,6 +68,11 @@ class Predictor::Model {
 
 Result<Predictor> Predictor::open(const std::string& model_location) {
   ASSIGN_OR_RETURN(const models::StoredModel model, models::StoredModel::open(model_location));
+  return open(model, model_location);
+}
+
+Result<Predictor> Predictor::open(const models::StoredModel& model,
+                                  const std::string& model_location) {
   RETURN_IF_ERROR(models::check_predictive(model.get_metadata()));
   const pb::InputSchema& schema = model.get_metadata().input_schema();
   RETURN_IF_ERROR(data::check_reading_version(schema));

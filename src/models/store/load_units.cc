@@ -48,7 +48,7 @@ Result<LoadUnits> LoadUnits::open(const std::string& location, const pb::JobSpec
     }
   }
   if (!has_block_checksums(metadata)) {
-    ASSIGN_OR_RETURN(StoredModel model, StoredModel::open(location, retry));
+    ASSIGN_OR_RETURN(StoredModel model, StoredModel::open(units.files_));
     units.whole_model_blocks_ =
         cut_record_blocks(units.whole_model_.emplace(std::move(model)), table::kPartBlockBytes);
   }

@@ -4,8 +4,11 @@
 #include <absl/strings/str_replace.h>
 #include <google/protobuf/util/json_util.h>
 
+#include "base/aligned_buffer.h"
+#include "base/free_memory.h"
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "base/private_mapping.h"
 #include "object_store/s3_requests.h"
 #include "protocol/identifiers.h"
 #include "protocol/message_json.h"
@@ -18,9 +21,6 @@ namespace {
 constexpr std::string_view kFormatName = "spotps-model";
 // ModelIndex stores a row's index in 32 bits.
 constexpr uint64_t kMaxPartRowCount = (uint64_t{1} << 31) - 1;
-
-// Far below the 65,530 mappings that Linux allows a process by default.
-constexpr uint64_t kMaxMappedPartCount = 8192;
 
 // One connection to S3 delivers a small fraction of what a machine can receive.
 constexpr int kDownloadThreadCount = 64;
@@ -142,37 +142,18 @@ Status verify_shard(const std::string& path, std::span<const std::byte> records,
   return {};
 }
 
-// Returns the size below which a part is copied, so that at most kMaxMappedPartCount are mapped.
-uint64_t choose_min_mapped_size(const pb::ModelMetadata& metadata) {
-  uint64_t byte_count = 0;
-  for (const pb::ModelTable& table : metadata.tables()) {
-    for (const pb::ModelPart& part : table.parts()) {
-      byte_count += get_part_file_size(table.spec(), part);
-    }
-  }
-  return byte_count / kMaxMappedPartCount + 1;
+// Half of the free memory remains for the index and for the rest of the process.
+Result<std::shared_ptr<std::byte>> allocate_copy(uint64_t byte_count) {
+  return base::make_private_mapping(byte_count, base::measure_free_memory() / 2);
 }
 
-MappedPart copy_part(const MappedPart& part) {
-  const std::byte* const begin = part.mapping.get();
-  const auto bytes =
-      std::make_shared<std::vector<std::byte>>(begin, part.records.data() + part.records.size());
-  return {{bytes, bytes->data()}, std::span(*bytes).last(part.records.size())};
-}
-
-// Calls visit(table_index, part_index) for every part, in parallel.
-Status visit_parts(const std::string& location, const pb::ModelMetadata& metadata,
-                   absl::FunctionRef<Status(int, int)> visit) {
-  std::vector<std::pair<int, int>> indexes;
-  for (int table = 0; table < metadata.tables_size(); ++table) {
-    for (int part = 0; part < metadata.tables(table).parts_size(); ++part) {
-      indexes.emplace_back(table, part);
-    }
-  }
-  return base::run_parallel_tasks(
-      indexes.size(),
-      object_store::is_s3_url(location) ? kDownloadThreadCount : base::get_cpu_count(),
-      [&](uint64_t index) { return std::apply(visit, indexes[index]); });
+Result<MappedPart> verify_part(const std::string& path, std::shared_ptr<const std::byte> file,
+                               const pb::TableSpec& spec, const pb::ModelPart& part) {
+  RETURN_IF_ERROR(verify_header(path, file.get(), spec, part));
+  const auto records =
+      std::span(file.get(), get_part_file_size(spec, part)).subspan(table::kPartHeaderBytes);
+  RETURN_IF_ERROR(verify_checksum(path, table::kPartHeaderBytes, records, part.checksum()));
+  return MappedPart{std::move(file), records};
 }
 
 }  // namespace
@@ -208,34 +189,63 @@ uint64_t get_part_file_size(const pb::TableSpec& spec, const pb::ModelPart& part
 Result<StoredModel> StoredModel::open(const std::string& location,
                                       const object_store::RetryPolicy& retry) {
   ASSIGN_OR_RETURN(const ModelFiles files, find_model_files(location, retry));
+  return open(files);
+}
+
+Result<StoredModel> StoredModel::open(const ModelFiles& files) {
+  return copy_parts(files.metadata, files.directory->locate_file(""),
+                    [&](const pb::ModelPart& part, std::span<std::byte> file) {
+                      return files.directory->read_range(part.file(), file.size(), 0, file);
+                    });
+}
+
+Result<StoredModel> StoredModel::copy_parts(const pb::ModelMetadata& metadata,
+                                            const std::string& location, PartReader read_part) {
+  struct Task {
+    int table_index;
+    int part_index;
+    uint64_t offset;  // In the copy.
+  };
   StoredModel model;
-  model.metadata_ = files.metadata;
-  for (const pb::ModelTable& table : files.metadata.tables()) {
+  model.metadata_ = metadata;
+  std::vector<Task> tasks;
+  uint64_t byte_count = 0;
+  for (int table_index = 0; table_index < metadata.tables_size(); ++table_index) {
+    const pb::ModelTable& table = metadata.tables(table_index);
     model.parts_.emplace_back(table.parts_size());
+    for (int part_index = 0; part_index < table.parts_size(); ++part_index) {
+      tasks.push_back({table_index, part_index, byte_count});
+      byte_count += base::round_up(get_part_file_size(table.spec(), table.parts(part_index)),
+                                   base::kCacheLineBytes);
+    }
   }
-  const uint64_t min_mapped_size = choose_min_mapped_size(files.metadata);
-  RETURN_IF_ERROR(visit_parts(location, files.metadata, [&](int table_index, int part_index) {
-    const pb::ModelTable& table = files.metadata.tables(table_index);
-    const pb::ModelPart& part = table.parts(part_index);
-    ASSIGN_OR_RETURN(const MappedPart mapped, map_part(*files.directory, table.spec(), part));
-    RETURN_IF_ERROR(verify_shard(files.directory->locate_file(part.file()), mapped.records, part,
-                                 files.metadata.shard_count()));
-    model.parts_[table_index][part_index] =
-        get_part_file_size(table.spec(), part) < min_mapped_size ? copy_part(mapped) : mapped;
-    return Status();
-  }));
+  const Result<std::shared_ptr<std::byte>> copy = allocate_copy(byte_count);
+  if (!copy.ok()) {
+    return make_error(copy.status().code(), "copying {}: {}", location, copy.status().message());
+  }
+  const auto copy_part = [&](uint64_t task_index) {
+    const Task& task = tasks[task_index];
+    const pb::ModelTable& table = metadata.tables(task.table_index);
+    const pb::ModelPart& part = table.parts(task.part_index);
+    const std::string path = object_store::join_location(location, part.file());
+    const std::span file(copy->get() + task.offset, get_part_file_size(table.spec(), part));
+    RETURN_IF_ERROR(read_part(part, file));
+    MappedPart& mapped = model.parts_[task.table_index][task.part_index];
+    ASSIGN_OR_RETURN(mapped, verify_part(path, {*copy, file.data()}, table.spec(), part));
+    return verify_shard(path, mapped.records, part, metadata.shard_count());
+  };
+  RETURN_IF_ERROR(base::run_parallel_tasks(
+      tasks.size(),
+      object_store::is_s3_url(location) ? kDownloadThreadCount : base::get_cpu_count(), copy_part));
   return model;
 }
 
 Result<MappedPart> map_part(object_store::Directory& directory, const pb::TableSpec& spec,
                             const pb::ModelPart& part) {
-  const std::string path = directory.locate_file(part.file());
-  const size_t data_bytes = get_part_file_size(spec, part) - table::kPartHeaderBytes;
-  ASSIGN_OR_RETURN(auto mapping, directory.map_file(part.file(), get_part_file_size(spec, part)));
-  RETURN_IF_ERROR(verify_header(path, mapping.get(), spec, part));
-  const std::span records(mapping.get() + table::kPartHeaderBytes, data_bytes);
-  RETURN_IF_ERROR(verify_checksum(path, table::kPartHeaderBytes, records, part.checksum()));
-  return MappedPart{std::move(mapping), records};
+  const uint64_t file_size = get_part_file_size(spec, part);
+  ASSIGN_OR_RETURN(std::shared_ptr<std::byte> copy, allocate_copy(file_size));
+  RETURN_IF_ERROR(directory.read_range(part.file(), file_size, 0, {copy.get(), file_size}));
+  return verify_part(directory.locate_file(part.file()), std::move(copy), spec, part);
 }
 
 Result<base::Buffer> read_part_block(object_store::Directory& directory, const pb::TableSpec& spec,

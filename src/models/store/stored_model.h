@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <span>
 #include <string>
@@ -38,7 +40,7 @@ struct MappedPart {
   std::span<const std::byte> records;
 };
 
-// Maps a part into memory and verifies its header, size and checksum. Errors name the file.
+// Copies one part, as StoredModel copies all of them.
 Result<MappedPart> map_part(object_store::Directory& directory, const pb::TableSpec& spec,
                             const pb::ModelPart& part);
 
@@ -46,12 +48,20 @@ Result<MappedPart> map_part(object_store::Directory& directory, const pb::TableS
 Result<base::Buffer> read_part_block(object_store::Directory& directory, const pb::TableSpec& spec,
                                      const pb::ModelPart& part, int block_index);
 
-// An exported model whose parts are mapped or downloaded into memory. Immutable and thread-safe.
+// A private copy of an exported model, which no later change of its files or its path affects. The
+// copy is in memory, or in an unnamed file if it exceeds half of the free memory. Thread-safe.
 class StoredModel {
  public:
-  // Verifies every part's header, size and checksum, in parallel. Errors name the file.
+  // Fills file with the contents of part.file(). Called concurrently.
+  using PartReader =
+      absl::FunctionRef<Status(const pb::ModelPart& part, std::span<std::byte> file)>;
+
+  // All three verify the copy of every part against the manifest. Errors name the file.
   static Result<StoredModel> open(const std::string& location,
                                   const object_store::RetryPolicy& retry = {});
+  static Result<StoredModel> open(const ModelFiles& files);
+  static Result<StoredModel> copy_parts(const pb::ModelMetadata& metadata,
+                                        const std::string& location, PartReader read_part);
 
   const pb::ModelMetadata& get_metadata() const { return metadata_; }
 

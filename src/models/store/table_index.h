@@ -11,7 +11,7 @@
 namespace spotps::models {
 
 // Finds the rows of one table of a StoredModel by key. It takes 6 bytes per row, because the rows
-// stay in the mapped files. Its const methods are thread-safe.
+// stay in the model. Its const methods are thread-safe.
 class TableIndex {
  public:
   // Makes an index without rows.

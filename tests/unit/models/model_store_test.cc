@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <filesystem>
+#include <fstream>
 #include <random>
 
 #include "base/file_system.h"
@@ -69,6 +71,22 @@ TEST_F(ModelTest, IndexFindsEveryRowAndNoOther) {
     TableIndex(*model, 0).read_values(keys, values);
     EXPECT_EQ(values, expected_values) << shard_count << " shards";
   }
+}
+
+TEST_F(ModelTest, OpenModelIgnoresChangesOfItsFiles) {
+  write_model("w:float32:1:add", 1, FloatRows{{5, {1}}});
+  const auto model = StoredModel::open(directory_);
+  const std::string path = directory_ + "/" + model->get_metadata().tables(0).parts(0).file();
+  const auto read_value = [&] {
+    const uint64_t key = 5;
+    float value = NAN;
+    TableIndex(*model, 0).read_values({&key, 1}, {&value, 1});
+    return value;
+  };
+  std::fstream(path) << std::string(std::filesystem::file_size(path), 'x');
+  EXPECT_EQ(read_value(), 1);
+  std::filesystem::resize_file(path, 0);
+  EXPECT_EQ(read_value(), 1);
 }
 
 TEST_F(ModelTest, EmptyModelHasNoRows) {
