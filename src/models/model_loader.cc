@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 
@@ -106,6 +107,9 @@ Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) co
       std::byte* const row = rows.data() + row_index * layout.row_bytes;
       protocol::convert_row_for_next_run(previous_layout, &records[offset + table::kKeyBytes],
                                          layout, row);
+      if (std::ranges::binary_search(spec_.init_reset_keys(), keys[row_index])) {
+        std::memset(row, 0, layout.row_bytes);
+      }
       if (spec_.init_accumulator_scale() > 0) {
         scale_accumulators(spec_.init_accumulator_scale(), spec_.tables(table),
                            row + layout.state_offset);
