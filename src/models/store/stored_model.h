@@ -15,7 +15,7 @@
 namespace spotps::models {
 
 // Version 2 adds the parts' block_checksums.
-constexpr uint32_t kModelFormatVersion = 2;
+constexpr uint32_t kModelFormatVersion = 3;
 
 constexpr const char* kManifestName = "model.json";
 
