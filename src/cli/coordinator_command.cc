@@ -138,7 +138,7 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
       .restart_delay = std::chrono::milliseconds(arguments.etcd_restart_delay_ms)};
   const coordinator::StoreKeys keys(node_options.key_prefix);
   options.verify_log = std::bind_front(coordinator::verify_stored_log, keys);
-  options.summarize_work = std::bind_front(coordinator::summarize_stored_work, keys);
+  options.is_log_upgraded = std::bind_front(coordinator::has_cluster_id, keys);
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
   if (!arguments.connection.credentials_directory.empty()) {
     options.security.credentials_directory =
@@ -153,8 +153,7 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
 // Members are destroyed in reverse order, after the loop has been shut down.
 class CoordinatorProcess {
  public:
-  CoordinatorProcess(const CoordinatorArguments& arguments, bool is_restart)
-      : arguments_(arguments), is_restart_(is_restart) {}
+  explicit CoordinatorProcess(const CoordinatorArguments& arguments) : arguments_(arguments) {}
   ~CoordinatorProcess() {
     store_stop_source_.request_stop();
     loop_.shut_down();
@@ -175,8 +174,7 @@ class CoordinatorProcess {
                                                        : make_existing_store_options(arguments_));
     if (supervisor_) {
       options.is_member_voting = [this] { return supervisor_->is_member_voting(); };
-      options.is_branch_origin =
-          std::bind_front(&etcd::MemberSupervisor::is_branch_origin, supervisor_.get());
+      options.get_member_start_error = [this] { return supervisor_->get_start_error(); };
     }
     store_options.stop_token = store_stop_source_.get_token();
     store_ = etcd::make_etcd_store(std::move(store_options), loop_);
@@ -189,9 +187,6 @@ class CoordinatorProcess {
     return exit_status_;
   }
 
-  // Returns whether run has ended because the log that the node had followed is withdrawn.
-  bool needs_restart() const { return needs_restart_; }
-
  private:
   Result<etcd::EtcdStoreOptions> start_member(const coordinator::CoordinatorOptions& node_options) {
     RETURN_IF_ERROR(validate_member_arguments(arguments_));
@@ -199,14 +194,7 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(auto lock,
                      base::DirectoryLock::acquire(arguments_.data_directory, kLockTimeout));
     lock_.emplace(std::move(lock));
-    ASSIGN_OR_RETURN(etcd::MemberOptions options, prepare_member(arguments_, node_options));
-    options.has_withdrawn_log = is_restart_;
-    options.on_log_withdrawn = [this] {
-      loop_.post([this] {
-        stop({});
-        needs_restart_ = true;
-      });
-    };
+    ASSIGN_OR_RETURN(const etcd::MemberOptions options, prepare_member(arguments_, node_options));
     const auto on_failure = [this](const Status& error) {
       loop_.post([this, error] { stop(error); });
     };
@@ -222,8 +210,6 @@ class CoordinatorProcess {
   }
 
   const CoordinatorArguments& arguments_;
-  const bool is_restart_;
-  bool needs_restart_ = false;
   Status exit_status_;
   std::stop_source store_stop_source_;
   std::optional<base::DirectoryLock> lock_;
@@ -233,14 +219,6 @@ class CoordinatorProcess {
   std::unique_ptr<etcd::KeyValueStore> store_;
   std::unique_ptr<coordinator::CoordinatorNode> node_;
 };
-
-Status run_coordinator(const CoordinatorArguments& arguments) {
-  for (bool is_restart = false;; is_restart = true) {
-    CoordinatorProcess process(arguments, is_restart);
-    Status status = process.run();
-    if (!process.needs_restart()) return status;
-  }
-}
 
 void add_etcd_options(CLI::App& command, CoordinatorArguments& arguments) {
   constexpr const char* kOwnGroup = "The coordinator's own etcd member";
@@ -298,7 +276,7 @@ void add_coordinator_command(CLI::App& app) {
   add_dashboard_option(command, arguments->dashboard_address);
   add_outage_timeout_option(command, arguments->outage_timeout_ms);
   add_etcd_options(command, *arguments);
-  set_command_action(command, [arguments] { return run_coordinator(*arguments); });
+  set_command_action(command, [arguments] { return CoordinatorProcess(*arguments).run(); });
 }
 
 }  // namespace spotps::cli

@@ -23,6 +23,10 @@ Status check_member(const ReadyArguments& arguments) {
                    etcd::fetch_member_report(address, arguments.connection.credentials_directory,
                                              {}, etcd::kCommandLookupTimeout));
   if (report.has_leader()) return {};
+  if (!report.start_error().empty()) {
+    return make_error(ErrorCode::kUnavailable, "the etcd member of {} is stopped: {}", address,
+                      report.start_error());
+  }
   return make_error(ErrorCode::kUnavailable, "the etcd member of {} {}", address,
                     report.is_stopped() ? "is stopped" : "is joining or has no leader");
 }

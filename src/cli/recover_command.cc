@@ -6,6 +6,7 @@
 #include "cli/connection_options.h"
 #include "etcd/member_addresses.h"
 #include "etcd/membership_service.h"
+#include "etcd/seed_selection.h"
 #include "rpc/timing.h"
 
 namespace spotps::cli {
@@ -16,10 +17,11 @@ struct RecoverArguments {
   std::vector<std::string> lost_addresses;
 };
 
-// Returns the coordinators that are not lost.
-Result<std::vector<std::string>> find_survivors(const RecoverArguments& arguments) {
+// Sorts --lost into machines that do not answer, and coordinators that run without a log.
+Result<pb::MembershipRequest> make_declaration(const RecoverArguments& arguments) {
   std::vector<std::string> survivors = arguments.connection.coordinator_addresses;
   RETURN_IF_ERROR(etcd::validate_member_addresses(survivors));
+  pb::MembershipRequest declaration;
   for (const std::string& address : arguments.lost_addresses) {
     if (std::erase(survivors, address) == 0) {
       return make_error(ErrorCode::kInvalidArgument, "--lost is {}; expected one of {}", address,
@@ -31,72 +33,102 @@ Result<std::vector<std::string>> find_survivors(const RecoverArguments& argument
       return make_error(report.status().code(), "coordinator {} may be running: {}", address,
                         report.status().message());
     }
-    if (report.ok()) {
-      return make_error(ErrorCode::kFailedPrecondition, "coordinator {} answers, so it is not lost",
-                        address);
+    if (!report.ok()) {
+      declaration.add_lost_addresses(address);
+    } else if (report->is_stopped() && !report->has_log()) {
+      // If its inspection is still to come and finds an intact log, the recovery uses that.
+      declaration.add_lost_log_addresses(address);
+    } else {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "coordinator {} answers and has an etcd log, so it is not lost", address);
     }
   }
   if (survivors.empty())
     return Status(ErrorCode::kInvalidArgument, "--lost names every coordinator");
-  return survivors;
+  return declaration;
 }
 
-// Sends request to each survivor, and returns how many have a member with a leader.
-Result<size_t> count_serving_members(const std::vector<std::string>& survivors,
-                                     const std::string& credentials_directory,
-                                     const pb::MembershipRequest& request) {
-  size_t serving_count = 0;
-  bool has_data = false;
-  for (const std::string& address : survivors) {
-    ASSIGN_OR_RETURN(const auto report,
-                     etcd::fetch_member_report(address, credentials_directory, request,
-                                               etcd::kCommandLookupTimeout));
-    serving_count += report.has_leader();
-    has_data |= report.has_log() || !report.is_inspected();
+// Sends request to each of addresses. Fails if their logs allow no recovery with this --lost.
+Result<etcd::MemberReports> collect_reports(const RecoverArguments& arguments,
+                                            const std::vector<std::string>& addresses,
+                                            const pb::MembershipRequest& request) {
+  const std::string& credentials = arguments.connection.credentials_directory;
+  etcd::MemberReports reports;
+  bool has_log = false;
+  bool are_all_inspected = true;
+  for (const std::string& address : addresses) {
+    ASSIGN_OR_RETURN(reports[address], etcd::fetch_member_report(address, credentials, request,
+                                                                 etcd::kCommandLookupTimeout));
+    has_log |= reports[address].has_log();
+    are_all_inspected &= reports[address].is_inspected();
   }
-  if (has_data) return serving_count;
-  return Status(ErrorCode::kDataLoss, "no remaining coordinator has an intact etcd log");
+  if (!are_all_inspected) return reports;
+  if (!has_log) {
+    return Status(ErrorCode::kDataLoss, "no remaining coordinator has an intact etcd log");
+  }
+  RETURN_IF_ERROR(etcd::check_log_majority(
+      reports, arguments.connection.coordinator_addresses,
+      {arguments.lost_addresses.begin(), arguments.lost_addresses.end()}, !credentials.empty()));
+  return reports;
+}
+
+bool do_all_have_leader(const etcd::MemberReports& reports) {
+  return std::ranges::all_of(reports, [](const auto& entry) { return entry.second.has_leader(); });
+}
+
+Status make_timeout_error(const etcd::MemberReports& reports) {
+  const auto waiting = std::ranges::find_if(
+      reports, [](const auto& entry) { return !entry.second.start_error().empty(); });
+  return make_error(
+      ErrorCode::kDeadlineExceeded, "etcd has not recovered within {} s: {}",
+      base::to_seconds(rpc::kRecoveryTimeout),
+      waiting == reports.end() ? "the coordinators' logs say why" : waiting->second.start_error());
 }
 
 Status run_recover(const RecoverArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto survivors, find_survivors(arguments));
-  const std::string& credentials = arguments.connection.credentials_directory;
-  ASSIGN_OR_RETURN(size_t serving_count, count_serving_members(survivors, credentials, {}));
-  if (serving_count == survivors.size()) {
+  ASSIGN_OR_RETURN(const pb::MembershipRequest declaration, make_declaration(arguments));
+  std::vector<std::string> running_addresses = arguments.connection.coordinator_addresses;
+  for (const std::string& address : declaration.lost_addresses()) {
+    std::erase(running_addresses, address);
+  }
+  ASSIGN_OR_RETURN(const etcd::MemberReports reports,
+                   collect_reports(arguments, running_addresses, {}));
+  if (std::ranges::all_of(reports, [&](const auto& entry) {
+        return entry.second.has_leader() ||
+               std::ranges::count(arguments.lost_addresses, entry.first) > 0;
+      })) {
     return {ErrorCode::kFailedPrecondition,
             "the other members have a leader, so there is nothing to recover"};
   }
-  pb::MembershipRequest declaration;
-  declaration.mutable_lost_addresses()->Assign(arguments.lost_addresses.begin(),
-                                               arguments.lost_addresses.end());
   const base::TimePoint deadline = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
-  Status last_error;
-  while (serving_count < survivors.size()) {
+  for (Result<etcd::MemberReports> latest = reports;
+       !latest.ok() || !do_all_have_leader(*latest);) {
     if (std::chrono::steady_clock::now() > deadline) {
-      RETURN_IF_ERROR(last_error);
-      return make_error(ErrorCode::kDeadlineExceeded,
-                        "etcd has not recovered within {} s; the coordinators' logs say why",
-                        base::to_seconds(rpc::kRecoveryTimeout));
+      return latest.ok() ? make_timeout_error(*latest) : latest.status();
     }
     std::this_thread::sleep_for(rpc::kPollInterval);
-    // A coordinator closes its port while it restarts after the withdrawal of its log.
-    const Result<size_t> count = count_serving_members(survivors, credentials, declaration);
-    last_error = count.status();
-    if (etcd::is_rejection(last_error) || last_error.code() == ErrorCode::kDataLoss) {
-      return last_error;
+    latest = collect_reports(arguments, running_addresses, declaration);
+    // A coordinator that does not answer may be restarting.
+    const ErrorCode code = latest.status().code();
+    if (etcd::is_rejection(latest.status()) || code == ErrorCode::kDataLoss ||
+        code == ErrorCode::kFailedPrecondition) {
+      return latest.status();
     }
-    if (count.ok()) serving_count = *count;
   }
   // A majority that is declared lost may have held the only copies of a write.
-  if (arguments.lost_addresses.size() > survivors.size()) {
+  if (2 * arguments.lost_addresses.size() > arguments.connection.coordinator_addresses.size()) {
     base::print_diagnostic(
         "The last acknowledged commits may be lost. Their units then run again, or a server "
         "that has stored them pauses the job.\n");
   }
+  if (declaration.lost_addresses().empty()) {
+    base::print_diagnostic("etcd has recovered.\n");
+    return {};
+  }
   base::print_diagnostic(
       "etcd has recovered. Start a coordinator with an empty directory as {}{}.\n",
-      fmt::join(arguments.lost_addresses, " and as "),
-      survivors.size() < 2 ? "; the job resumes when two coordinators run" : "");
+      fmt::join(declaration.lost_addresses(), " and as "),
+      running_addresses.size() < 2 ? "; the job resumes when two coordinators run" : "");
   return {};
 }
 
@@ -105,11 +137,13 @@ Status run_recover(const RecoverArguments& arguments) {
 void add_recover_command(CLI::App& app) {
   auto arguments = std::make_shared<RecoverArguments>();
   CLI::App& command = *app.add_subcommand(
-      "recover", "Restore etcd's quorum without a coordinator machine that is gone for good");
+      "recover",
+      "Restore etcd's quorum without coordinator machines or disks that are gone for good");
   add_connection_options(command, arguments->connection);
   command
       .add_option("--lost", arguments->lost_addresses,
-                  "Coordinators that are powered off or destroyed, not merely unreachable")
+                  "Coordinators that are powered off or destroyed (not merely unreachable), or "
+                  "that run on an empty or corrupt directory")
       ->type_name("HOST:PORT,...")
       ->delimiter(',')
       ->required();

@@ -102,32 +102,18 @@ size_t count_target_machines(const pb::JobStatus& status) {
 Status wait_until_drained(client::OperatorClient& client, const DrainOptions& options) {
   // Servers count as lost for a moment after a failover.
   base::Duration shortage_duration{};
-  Status provisional_error = make_error(
-      ErrorCode::kFailedPrecondition,
-      "{} is not drained until the job commits a unit or is exported, so keep its directory: the "
-      "log was recovered from one disk, and a log on a returning coordinator disk may need it",
-      options.server_name);
-  bool has_logged_commit_wait = false;
   for (int64_t logged_replica_count = -1;;) {
     ASSIGN_OR_RETURN(const pb::JobStatus status, client.fetch_status(false, options.get_timeout()));
     const auto server =
         std::ranges::find(status.servers(), options.server_name, &pb::ServerStatus::name);
     if (!protocol::is_unfinished(status.phase()) || server == status.servers().end() ||
         server->state() == "drained") {
-      if (status.is_log_provisional()) return provisional_error;
       spdlog::info("{} holds no data that a job needs and can be stopped", options.server_name);
       return {};
     }
     if (server->state() == "live" || server->state() == "evicted") {
       return make_error(ErrorCode::kAborted, "{} restarted, which ended its drain",
                         options.server_name);
-    }
-    if (status.is_log_provisional() && server->replica_count() == 0 &&
-        status.under_replicated_shard_count() == 0) {
-      if (status.phase() != pb::PHASE_RUNNING || status.worker_count() == 0)
-        return provisional_error;
-      if (!std::exchange(has_logged_commit_wait, true))
-        spdlog::info("waiting: {}", provisional_error.message());
     }
     const size_t machine_count = count_target_machines(status);
     shortage_duration = machine_count < protocol::kReplicaCount

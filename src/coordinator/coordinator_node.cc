@@ -167,6 +167,7 @@ void CoordinatorNode::Implementation::handle_standby_message(net::ConnectionId c
     reply.mutable_coordinator_ping()->set_term(cache_.get_state().get_term().term());
   } else {
     *reply.mutable_not_leader() = follower_ ? monitor_->make_redirect() : pb::NotLeader();
+    reply.mutable_not_leader()->set_member_start_error(context_.options.get_member_start_error());
     if (monitor_ && (message.has_server_hello() || message.has_worker_hello())) {
       monitor_->record_redirect(message);
     } else if (monitor_ && is_submitter_request(message)) {

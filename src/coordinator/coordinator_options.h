@@ -57,8 +57,8 @@ struct CoordinatorOptions {
   std::function<std::string()> get_disk_error = [] { return ""; };
   // Returns false while the etcd member that this coordinator supervises does not work.
   std::function<bool()> is_member_voting = [] { return true; };
-  // Returns whether the batch with this hash is the pb::BranchOrigin of the store's log.
-  std::function<bool(uint64_t)> is_branch_origin = [](uint64_t) { return false; };
+  // Returns why that member cannot start, or "".
+  std::function<std::string()> get_member_start_error = [] { return ""; };
   // No more is queued for a peer that has not read this much.
   size_t max_queued_bytes = size_t{8} << 20;
 

@@ -21,23 +21,6 @@ bool continues_history(const pb::MembershipRecords& later, const pb::MembershipR
          earlier.seed_term() < later.branches(shared_count).seed_term();
 }
 
-const pb::HistoryBranch* find_provisional_branch(const pb::MembershipRecords& later,
-                                                 const pb::MembershipRecords& earlier) {
-  if (!continues_history(later, earlier)) return nullptr;
-  const auto first = later.branches().begin() + earlier.branches_size();
-  const auto end = later.branches().end();
-  return first != end && std::ranges::all_of(first, end, &pb::HistoryBranch::has_origin) ? &*first
-                                                                                         : nullptr;
-}
-
-bool can_withdraw_branch(const pb::HistoryBranch& branch, const pb::WorkSummary& work) {
-  const pb::WorkSummary& origin = branch.origin().work();
-  if (work.first_provisional_index() != 0) {
-    return work.first_provisional_index() <= origin.log_index() + 1;
-  }
-  return work.work_hash() == origin.work_hash() && work.checkpoint_index() <= origin.log_index();
-}
-
 bool descends_from_last_writer(const pb::MembershipRecords& records, const pb::LogSummary& other) {
   const auto& other_lineage = other.records().lineage();
   const auto writer = std::find_if(

@@ -15,15 +15,6 @@ namespace spotps::etcd {
 // seed term has superseded it. Otherwise their log positions are not comparable.
 bool continues_history(const pb::MembershipRecords& later, const pb::MembershipRecords& earlier);
 
-// Returns the branch at which `later` has left the history of `earlier`, if that branch and all
-// after it are provisional; otherwise null. `later` may then lack commits of `earlier`.
-const pb::HistoryBranch* find_provisional_branch(const pb::MembershipRecords& later,
-                                                 const pb::MembershipRecords& earlier);
-
-// Returns whether a log with this work has acknowledged nothing since the provisional branch, and
-// the servers have not yet moved every shard to it.
-bool can_withdraw_branch(const pb::HistoryBranch& branch, const pb::WorkSummary& work);
-
 // Returns false if `other` has writes from a seed that `records` does not descend from. Seed terms
 // cannot order such logs, because a restore from a backup repeats them.
 bool descends_from_last_writer(const pb::MembershipRecords& records, const pb::LogSummary& other);

@@ -24,6 +24,7 @@ Status read_log_copy(TemporaryMember& copy, const std::stop_token& stop_token, S
   ASSIGN_OR_RETURN(const auto response, client.read_range(make_records_request()));
   log.summary.set_revision(response.header().revision());
   *log.summary.mutable_records() = parse_records(response);
+  log.summary.set_is_sole_voter(has_sole_voter(response));
   ASSIGN_OR_RETURN(log.entries, export_entries(client));
   return {};
 }
@@ -72,9 +73,8 @@ Result<StoredLog> summarize_log(const MemberOptions& options, const MemberDirect
   ASSIGN_OR_RETURN(const uint64_t write_count, options.verify_log(log.entries));
   log.summary.set_write_count(write_count);
   // A verified log is intact even if this release cannot replay it.
-  if (const auto work = options.summarize_work(log.entries); work.ok()) {
-    *log.summary.mutable_work() = *work;
-  }
+  const Result<bool> is_upgraded = options.is_log_upgraded(log.entries);
+  log.summary.set_is_upgraded(is_upgraded.ok() && *is_upgraded);
   return log;
 }
 

@@ -114,30 +114,24 @@ Status mark_as_voter(const std::string& directory, const pb::MembershipRecords& 
                                                              serialize_with_checksum(identity));
 }
 
-Status retain_directory(const std::string& root, const MemberDirectory& directory, uint64_t nonce,
-                        std::string_view reason) {
-  const std::string retained_path =
-      fmt::format("{}/retained-{}-{:x}", root, directory.path.substr(root.size() + 1), nonce);
-  spdlog::warn("keeping the etcd log of {} as {}, because {}",
-               directory.identity ? describe_history(*directory.identity) : "an unknown cluster",
-               retained_path, reason);
-  return base::get_posix_file_system().rename_path(directory.path, retained_path);
-}
-
 Status remove_replaced_directories(const std::string& root, const std::string& directory,
                                    const pb::MembershipRecords& identity) {
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(root));
   for (const MemberDirectory& other : directories) {
     if (other.path == directory) continue;
     if (!other.is_voter || (other.identity && continues_history(identity, *other.identity) &&
-                            find_provisional_branch(identity, *other.identity) == nullptr)) {
+                            identity.branches_size() == other.identity->branches_size())) {
       RETURN_IF_ERROR(base::get_posix_file_system().remove_path(other.path));
       continue;
     }
-    RETURN_IF_ERROR(
-        retain_directory(root, other, identity.seed_nonce(),
-                         fmt::format("this member now belongs to {}, which may lack its commits",
-                                     describe_history(identity))));
+    const std::string retained_path = fmt::format(
+        "{}/retained-{}-{:x}", root, other.path.substr(root.size() + 1), identity.seed_nonce());
+    spdlog::warn(
+        "keeping the etcd log of {} as {}, because this member now belongs to {}, which may lack "
+        "its commits",
+        other.identity ? describe_history(*other.identity) : "an unknown cluster", retained_path,
+        describe_history(identity));
+    RETURN_IF_ERROR(base::get_posix_file_system().rename_path(other.path, retained_path));
   }
   return {};
 }

@@ -39,13 +39,9 @@ Status check_free_space(const std::string& root);
 // Records that the member of directory is a voter of the cluster with this identity.
 Status mark_as_voter(const std::string& directory, const pb::MembershipRecords& identity);
 
-// Renames a member's directory to retained-member-*, which is never read or deleted. nonce makes
-// that name unique, and reason is logged.
-Status retain_directory(const std::string& root, const MemberDirectory& directory, uint64_t nonce,
-                        std::string_view reason);
-
 // Deletes the other directories if the log in directory, which must be intact, continues their
-// history without a provisional branch, and retains the rest.
+// history without a recovery from a single disk. Renames the rest to retained-member-*, which is
+// never read or deleted.
 Status remove_replaced_directories(const std::string& root, const std::string& directory,
                                    const pb::MembershipRecords& identity);
 

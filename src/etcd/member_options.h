@@ -36,13 +36,9 @@ struct MemberOptions {
   // After etcd exited while it was in service; unset for no restart.
   std::optional<base::Duration> restart_delay = base::Duration::zero();
   LogVerifier verify_log = [](const std::vector<KeyValue>&) { return uint64_t{0}; };
-  // Takes keys that verify_log has accepted.
-  std::function<Result<pb::WorkSummary>(const std::vector<KeyValue>&)> summarize_work =
-      [](const std::vector<KeyValue>&) { return pb::WorkSummary(); };
-  // Called on the supervisor's thread when it has withdrawn its log of a provisional branch. The
-  // coordinator must then discard its state in memory, and start again with has_withdrawn_log.
-  std::function<void()> on_log_withdrawn = [] {};
-  bool has_withdrawn_log = false;
+  // Takes keys that verify_log has accepted. Returns LogSummary.is_upgraded.
+  std::function<Result<bool>(const std::vector<KeyValue>&)> is_log_upgraded =
+      [](const std::vector<KeyValue>&) { return false; };
 };
 
 }  // namespace spotps::etcd

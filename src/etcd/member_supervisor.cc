@@ -79,11 +79,6 @@ pb::MembershipRecords make_seed_identity(const MemberReports& reports,
     pb::HistoryBranch& branch = *identity.add_branches();
     branch.set_seed_term(identity.seed_term());
     branch.set_nonce(identity.seed_nonce());
-    if (reports.size() > 1) {
-      pb::LogSummary& origin = *branch.mutable_origin() = source_report.log();
-      origin.clear_records();
-      origin.mutable_records()->set_seed_term(source_report.log().records().seed_term());
-    }
   }
   return identity;
 }
@@ -97,7 +92,6 @@ Result<std::unique_ptr<MemberSupervisor>> MemberSupervisor::start(
       new MemberSupervisor(std::move(options), std::move(credentials_directory)));
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(self->options_.data_directory));
   for (const MemberDirectory& directory : directories) {
-    self->has_initial_log_ |= directory.is_voter || directory.is_legacy;
     if (directory.identity) self->set_identity(*directory.identity);
   }
   ASSIGN_OR_RETURN(self->service_,
@@ -122,35 +116,6 @@ MemberSupervisor::MemberSupervisor(MemberOptions options, std::string credential
 
 Status MemberSupervisor::check_identity(const std::string& endpoint,
                                         const pb::MembershipRecords& records) const {
-  RETURN_IF_ERROR(check_history(endpoint, records));
-  if (has_unjoined_branch(records)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the etcd of {} is {}, and may lack commits of the log in {}", endpoint,
-                      describe_history(records), options_.data_directory);
-  }
-  const std::lock_guard lock(identity_mutex_);
-  store_identity_ = records;
-  return {};
-}
-
-bool MemberSupervisor::is_branch_origin(uint64_t log_hash) const {
-  const std::lock_guard lock(identity_mutex_);
-  const auto& branches = store_identity_.branches();
-  return !branches.empty() && branches.rbegin()->origin().has_work() &&
-         branches.rbegin()->origin().work().log_hash() == log_hash;
-}
-
-// Returns whether a provisional branch may separate records from this coordinator's log.
-bool MemberSupervisor::has_unjoined_branch(const pb::MembershipRecords& records) const {
-  const std::lock_guard lock(identity_mutex_);
-  if (identity_) return find_provisional_branch(records, *identity_) != nullptr;
-  // The identity of an earlier release's log is unknown until its inspection.
-  return has_initial_log_ &&
-         std::ranges::any_of(records.branches(), &pb::HistoryBranch::has_origin);
-}
-
-Status MemberSupervisor::check_history(const std::string& endpoint,
-                                       const pb::MembershipRecords& records) const {
   RETURN_IF_ERROR(check_coordinator_addresses(endpoint, records, options_.coordinator_addresses));
   const std::lock_guard lock(identity_mutex_);
   if (!identity_ || continues_history(records, *identity_)) return {};
@@ -219,7 +184,6 @@ Status MemberSupervisor::start_member(bool needs_new_cluster) {
   report.set_is_stopped(true);
   report.set_stop_nonce(generate_nonce());
   report.set_needs_new_cluster(needs_new_cluster);
-  report.set_has_withdrawn_log(has_withdrawn_log_);
   const uint64_t initial_term = service_->get_seed_term();
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(options_.data_directory));
   report.set_is_inspected(directories.empty());
@@ -242,8 +206,7 @@ Status MemberSupervisor::start_member(bool needs_new_cluster) {
     if (Result<EtcdClient> quorum = connect_to_quorum(accepted_term);
         quorum.ok() && !report.needs_new_cluster()) {
       quorum->set_timeout(kMembershipChangeTimeout);
-      obstacle = compare_before_joining(*quorum, report);
-      const auto addition = obstacle.ok() ? replace_member(*quorum, report.stop_nonce()) : obstacle;
+      const auto addition = replace_member(*quorum, report.stop_nonce());
       if (addition.ok()) return join_cluster(*quorum, *addition, accepted_term);
       obstacle = addition.status();
     } else {
@@ -253,6 +216,7 @@ Status MemberSupervisor::start_member(bool needs_new_cluster) {
       if (is_local_fault(obstacle)) return obstacle;
       if (quorum.status().code() == ErrorCode::kFailedPrecondition) obstacle = quorum.status();
     }
+    service_->publish_start_error(obstacle.message());
     if (steady_clock::now() >= warning_time) {
       warning_time = steady_clock::now() + rpc::kWarningInterval;
       spdlog::warn("the etcd member cannot start yet: {}", obstacle.message());
@@ -293,9 +257,7 @@ void MemberSupervisor::monitor_member() {
         return;
       }
       if (records.ok() && records->has_joining_member() && does_peer_need_new_cluster()) {
-        spdlog::warn(
-            "a peer's etcd is too old to join, or its log is longer: stopping this member, to "
-            "restart etcd");
+        spdlog::warn("a peer's etcd is too old to join: stopping this member, to restart etcd");
         return;
       }
       if (const Status error = verify_after_membership_change(*client, member_ids);
@@ -324,7 +286,7 @@ Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) c
     const auto records = read_records(*client);
     const auto term = fetch_single_voter_term(*client, records);
     if (!term.ok() || term->value_or(min_seed_term) < min_seed_term) continue;
-    Status mismatch = check_history(address, *records);
+    Status mismatch = check_identity(address, *records);
     if (mismatch.ok()) return client;
     error = std::move(mismatch);
     // If both peers are members of one cluster, it is this coordinator's disk that is foreign.
@@ -334,43 +296,6 @@ Result<EtcdClient> MemberSupervisor::connect_to_quorum(uint64_t min_seed_term) c
     }
   }
   return error;
-}
-
-// Fails, and requests a seed selection, if this coordinator's log outranks that of quorum.
-Status MemberSupervisor::compare_before_joining(EtcdClient& quorum, pb::MemberReport& own_report) {
-  if (has_requested_comparison_) return {};
-  ASSIGN_OR_RETURN(const auto records, read_local_records(quorum));
-  if (!has_unjoined_branch(records)) return {};
-  RETURN_IF_ERROR(inspect_own_log(own_report));
-  ASSIGN_OR_RETURN(const auto entries, export_entries(quorum));
-  RETURN_IF_ERROR(options_.verify_log(entries).status());
-  pb::LogSummary quorum_log;
-  *quorum_log.mutable_records() = records;
-  ASSIGN_OR_RETURN(*quorum_log.mutable_work(), options_.summarize_work(entries));
-  if (!outranks_branch(own_report.log(), quorum_log)) return {};
-  // The peers read this coordinator's report only while a member is joining.
-  RETURN_IF_ERROR(check_own_address(own_report.stop_nonce()));
-  RETURN_IF_ERROR(
-      register_learner(quorum, make_peer_url(options_, options_.address), /*member_id=*/0));
-  has_requested_comparison_ = true;
-  own_report.set_needs_new_cluster(true);
-  service_->publish_report(own_report, log_entries_);
-  return {ErrorCode::kUnavailable, "the other members must stop, so that the logs can be compared"};
-}
-
-// Returns only with an error, or when the coordinator stops. Until then the published report keeps
-// the peers from selecting a seed.
-Status MemberSupervisor::withdraw_log(const std::string& outranking_address) {
-  const std::string& root = options_.data_directory;
-  ASSIGN_OR_RETURN(const auto directories, list_member_directories(root));
-  for (const MemberDirectory& directory : directories) {
-    RETURN_IF_ERROR(retain_directory(
-        root, directory, generate_nonce(),
-        fmt::format("the disk of {} has returned with commits that it lacks", outranking_address)));
-  }
-  RETURN_IF_ERROR(base::get_posix_file_system().sync_directory(root));
-  options_.on_log_withdrawn();
-  while (true) RETURN_IF_ERROR(sleep_for(rpc::kRecoveryTimeout, stop_token_));
 }
 
 // The address of a machine that was replaced leads to its replacement, whose member must stay.
@@ -394,9 +319,10 @@ Result<etcd_pb::MemberAddResponse> MemberSupervisor::replace_member(EtcdClient& 
     if (!has_peer_url(member, peer_url)) {
       if (!member.is_learner()) continue;
       // A timeout would not do: a learner that is promoted meanwhile may be one of only two voters.
-      if (std::ranges::none_of(service_->get_lost_addresses(), [&](const std::string& address) {
-            return has_peer_url(member, make_peer_url(options_, address));
-          })) {
+      if (std::ranges::none_of(service_->get_declared_losses().machine_addresses,
+                               [&](const std::string& address) {
+                                 return has_peer_url(member, make_peer_url(options_, address));
+                               })) {
         return make_error(ErrorCode::kUnavailable,
                           "the etcd member {} is joining first. If its machine is gone for good, "
                           "run `spotps recover`",
@@ -467,7 +393,6 @@ Status MemberSupervisor::register_member(const std::string& directory, bool is_s
   }));
   RETURN_IF_ERROR(mark_as_voter(directory, identity));
   set_identity(identity);
-  has_withdrawn_log_ = false;
   if (!is_verified) return {};
   return remove_replaced_directories(options_.data_directory, directory, identity);
 }
@@ -565,17 +490,19 @@ Result<MemberReports> MemberSupervisor::collect_inspected_reports(pb::MemberRepo
 Result<MemberSupervisor::SeedContents> MemberSupervisor::prepare_seed(
     pb::MemberReport& own_report) {
   ASSIGN_OR_RETURN(const MemberReports reports, collect_inspected_reports(own_report));
-  if (const std::string peer = find_outranking_log(reports, own_report.log()); !peer.empty()) {
-    return withdraw_log(peer);
-  }
   const bool has_all_reports = reports.size() == options_.coordinator_addresses.size();
   ASSIGN_OR_RETURN(const std::string source, select_seed(reports, has_all_reports));
+  const pb::MemberReport& source_report = reports.at(source);
+  if (source_report.has_log()) {
+    RETURN_IF_ERROR(check_log_majority(reports, options_.coordinator_addresses,
+                                       service_->get_declared_losses().log_addresses,
+                                       !credentials_directory_.empty()));
+  }
   if (const std::string seed = select_first_member(reports, source); seed != options_.address) {
     return make_error(ErrorCode::kUnavailable, "{} has the {} and starts first", seed,
                       seed == source ? "freshest log" : "earliest etcd version");
   }
   RETURN_IF_ERROR(check_own_address(own_report.stop_nonce()));
-  const pb::MemberReport& source_report = reports.at(source);
   SeedContents contents{.identity = make_seed_identity(reports, source_report, options_),
                         .entries = log_entries_};
   extend_lineage(source_report.log(), contents.identity);
@@ -691,7 +618,7 @@ Result<MemberReports> MemberSupervisor::collect_peer_reports() const {
                         report.status().message());
     }
     if (!report.ok()) {
-      if (service_->get_lost_addresses().contains(address)) continue;
+      if (service_->get_declared_losses().machine_addresses.contains(address)) continue;
       return make_error(ErrorCode::kUnavailable,
                         "etcd has no quorum, so all coordinators are required, and {0} does not "
                         "answer ({1}). If it is gone for good, run `spotps recover --lost {0}`",

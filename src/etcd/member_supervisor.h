@@ -30,8 +30,7 @@ namespace spotps::etcd {
 //   abandoned seed never outranks later writes, and no member joins a seed that is superseded.
 // - A log is verified before it is offered to a seed, and before its member is promoted. A member
 //   joins only its own cluster (see cluster_identity.h), unless both peers serve another.
-// - A seed from one log beside empty disks starts a provisional branch. If a disk returns with a
-//   longer log before anything depends on the branch, the branch's members withdraw their logs.
+// - A minority of the logs starts a seed only after `spotps recover` has declared the others lost.
 class MemberSupervisor {
  public:
   // on_failure is called on the supervisor's thread if etcd cannot be started. Stop loop before
@@ -45,9 +44,8 @@ class MemberSupervisor {
   // the cluster of this coordinator's log. Without a log, only the addresses are compared.
   Status check_identity(const std::string& endpoint, const pb::MembershipRecords& records) const;
 
-  // Thread-safe. Returns whether the records that check_identity has last accepted end in a
-  // provisional branch that starts after the batch with log_hash.
-  bool is_branch_origin(uint64_t log_hash) const;
+  // Thread-safe. Returns why the stopped member cannot start, or "".
+  std::string get_start_error() const { return service_->get_start_error(); }
 
   // Thread-safe. Returns whether the member has just served a linearizable read.
   bool is_member_voting() const;
@@ -64,11 +62,6 @@ class MemberSupervisor {
   bool is_etcd_too_old(const Status& start_status) const;
   Status start_member(bool needs_new_cluster);
   void monitor_member();
-
-  Status check_history(const std::string& endpoint, const pb::MembershipRecords& records) const;
-  bool has_unjoined_branch(const pb::MembershipRecords& records) const;
-  Status compare_before_joining(EtcdClient& quorum, pb::MemberReport& own_report);
-  Status withdraw_log(const std::string& outranking_address);
 
   Result<EtcdClient> connect_to_quorum(uint64_t min_seed_term) const;
   Status check_own_address(uint64_t stop_nonce) const;
@@ -106,14 +99,10 @@ class MemberSupervisor {
   std::unique_ptr<MembershipService> service_;
   std::unique_ptr<MemberProcess> process_;
   uint32_t etcd_series_ = 0;  // At the last start_member.
-  bool has_requested_comparison_ = false;
-  bool has_initial_log_ = false;                         // Constant after start.
-  bool has_withdrawn_log_ = options_.has_withdrawn_log;  // Until the member has a log again.
   std::optional<base::TimePoint> yield_deadline_;
   SharedEntries log_entries_;  // Of the published report's log.
   mutable std::mutex identity_mutex_;
   std::optional<pb::MembershipRecords> identity_;  // Of this coordinator's newest log.
-  mutable pb::MembershipRecords store_identity_;   // Last accepted by check_identity.
   std::atomic<base::TimePoint> last_read_time_ = base::TimePoint::min();
   std::stop_token stop_token_;
   std::jthread thread_;

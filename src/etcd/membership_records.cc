@@ -88,6 +88,16 @@ pb::MembershipRecords parse_records(const etcd_pb::RangeResponse& response) {
   return records;
 }
 
+bool has_sole_voter(const etcd_pb::RangeResponse& response) {
+  const auto& entries = response.entries();
+  const std::string own_value =
+      fmt::format("{}{}", kVoterValuePrefix, response.header().member_id());
+  const auto member_count = std::ranges::count_if(
+      entries, [](const auto& entry) { return entry.key().starts_with(make_voter_key("")); });
+  return member_count <= 2 && parse_records(response).voter_count() == 1 &&
+         std::ranges::count(entries, own_value, &etcd_pb::StoredValue::value) == 1;
+}
+
 Result<pb::MembershipRecords> read_local_records(EtcdClient& client) {
   etcd_pb::RangeRequest request = make_records_request();
   request.set_is_serializable(true);

@@ -22,6 +22,11 @@ constexpr int kMinVoterCount = 2;
 etcd_pb::RangeRequest make_records_request();
 pb::MembershipRecords parse_records(const etcd_pb::RangeResponse& response);
 
+// Returns whether the member that has answered make_records_request is the only registered voter,
+// with at most one other that is joining. Every write of that cluster is then on this member's
+// disk: two others can form a quorum only after it has stored the records of both.
+bool has_sole_voter(const etcd_pb::RangeResponse& response);
+
 // From the member's local state, which can be stale.
 Result<pb::MembershipRecords> read_local_records(EtcdClient& client);
 

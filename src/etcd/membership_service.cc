@@ -35,10 +35,14 @@ struct ReplyHandler final : net::TransportHandler {
   Result<pb::MemberReport> result;
 };
 
+bool has_declaration(const pb::MembershipRequest& request) {
+  return !request.lost_addresses().empty() || !request.lost_log_addresses().empty();
+}
+
 // Without credentials, a peer has no role.
 Status check_role(net::PeerRole role, const pb::MembershipRequest& request) {
   using enum net::PeerRole;
-  const bool is_recovery = !request.lost_addresses().empty();
+  const bool is_recovery = has_declaration(request);
   const bool is_from_seed = request.has_seed_proposal() || request.has_log_page_request();
   if (!(is_recovery && role == kCoordinator) && !(is_from_seed && role == kOperator)) return {};
   return make_error(ErrorCode::kPermissionDenied, "the credentials have role {}; expected {}",
@@ -78,13 +82,23 @@ void MembershipService::publish_report(pb::MemberReport report, SharedEntries lo
   const std::lock_guard lock(mutex_);
   report_ = std::move(report);
   log_entries_ = std::move(log_entries);
-  if (report_.has_leader()) lost_addresses_.clear();
+  if (report_.has_leader()) declared_losses_ = {};
 }
 
-std::set<std::string> MembershipService::get_lost_addresses() const {
+void MembershipService::publish_start_error(std::string error) {
   const std::lock_guard lock(mutex_);
-  if (std::chrono::steady_clock::now() > lost_addresses_expiry_) return {};
-  return lost_addresses_;
+  report_.set_start_error(std::move(error));
+}
+
+std::string MembershipService::get_start_error() const {
+  const std::lock_guard lock(mutex_);
+  return report_.start_error();
+}
+
+LossDeclaration MembershipService::get_declared_losses() const {
+  const std::lock_guard lock(mutex_);
+  if (std::chrono::steady_clock::now() > declaration_expiry_) return {};
+  return declared_losses_;
 }
 
 uint64_t MembershipService::get_seed_term() const {
@@ -116,10 +130,13 @@ bool MembershipService::accept_proposal(const pb::SeedProposal& proposal) {
 }
 
 pb::MemberReport MembershipService::answer_request(const pb::MembershipRequest& request) {
-  if (!request.lost_addresses().empty()) {
-    lost_addresses_ = {request.lost_addresses().begin(), request.lost_addresses().end()};
+  if (has_declaration(request)) {
+    auto& [machine_addresses, log_addresses] = declared_losses_;
+    machine_addresses = {request.lost_addresses().begin(), request.lost_addresses().end()};
+    log_addresses = machine_addresses;
+    log_addresses.insert(request.lost_log_addresses().begin(), request.lost_log_addresses().end());
     // A declaration applies to one outage, and must not authorize the recovery of a later one.
-    lost_addresses_expiry_ = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
+    declaration_expiry_ = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
   }
   pb::MemberReport reply = report_;
   reply.set_is_proposal_accepted(request.has_seed_proposal() &&

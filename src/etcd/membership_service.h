@@ -13,6 +13,12 @@ namespace spotps::etcd {
 
 using SharedEntries = std::shared_ptr<const std::vector<KeyValue>>;
 
+// What `spotps recover` has declared.
+struct LossDeclaration {
+  std::set<std::string> machine_addresses;  // Coordinators that no longer run.
+  std::set<std::string> log_addresses;      // Those, and running ones whose logs are gone.
+};
+
 // Answers each MembershipRequest with the last published report, and keeps the seed term.
 class MembershipService final : private net::TransportHandler {
  public:
@@ -25,8 +31,12 @@ class MembershipService final : private net::TransportHandler {
   // log_entries are the keys of report.log(), and are served until the next call.
   void publish_report(pb::MemberReport report, SharedEntries log_entries = nullptr);
 
-  // Thread-safe. Returns what `spotps recover` has declared.
-  std::set<std::string> get_lost_addresses() const;
+  // Thread-safe. Sets and returns the start_error of the published report.
+  void publish_start_error(std::string error);
+  std::string get_start_error() const;
+
+  // Thread-safe.
+  LossDeclaration get_declared_losses() const;
 
   // Thread-safe. raise_seed_term is durable, and returns kUnavailable unless term is higher.
   uint64_t get_seed_term() const;
@@ -49,8 +59,8 @@ class MembershipService final : private net::TransportHandler {
   pb::MemberReport report_;
   SharedEntries log_entries_;
   uint64_t seed_term_ = 0;
-  std::set<std::string> lost_addresses_;
-  base::TimePoint lost_addresses_expiry_;
+  LossDeclaration declared_losses_;
+  base::TimePoint declaration_expiry_;
 };
 
 // For a command that does not repeat its request. It allows for two silent name servers.

@@ -25,21 +25,12 @@ Status check_unreadable_logs(const MemberReports& reports) {
                     unreadable->first);
 }
 
-// Any two of three logs can have an acknowledged write that the third lacks. With a coordinator
-// missing from reports, `spotps recover` has accepted that loss.
-Status check_corrupt_logs(const MemberReports& reports) {
-  std::vector<std::string> corrupt_addresses;
-  size_t intact_count = 0;
-  for (const auto& [address, report] : reports) {
-    if (report.has_corrupt_log()) corrupt_addresses.push_back(address);
-    intact_count += report.has_log();
-  }
-  if (corrupt_addresses.empty() || 2 * intact_count >= reports.size()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "the only intact etcd log may lack acknowledged commits of the corrupt log of "
-                    "{}. To accept their loss, start each coordinator that has a corrupt log with "
-                    "an empty directory",
-                    fmt::join(corrupt_addresses, " and of "));
+// Release 0.4.0 recovered from one log without `spotps recover`, so no operator has accepted the
+// loss of the writes that a log from before that recovery has in addition.
+bool lacks_unaccepted_writes(const pb::MembershipRecords& records, const pb::LogSummary& earlier) {
+  const int index = earlier.records().branches_size();
+  return index < records.branches_size() && records.branches(index).has_origin() &&
+         earlier.write_count() > records.branches(index).origin().write_count();
 }
 
 }  // namespace
@@ -56,7 +47,7 @@ std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::Lo
 void restore_lineages(MemberReports& reports) {
   for (auto& [address, report] : reports) {
     const pb::LogSummary& copy = report.log();
-    if (!copy.work().is_upgraded() || !copy.records().lineage().empty()) continue;
+    if (!copy.is_upgraded() || !copy.records().lineage().empty()) continue;
     const pb::LogSummary* source = nullptr;
     for (const auto& [other_address, other_report] : reports) {
       const pb::LogSummary& log = other_report.log();
@@ -75,43 +66,11 @@ void restore_lineages(MemberReports& reports) {
   }
 }
 
-bool outranks_branch(const pb::LogSummary& returning, const pb::LogSummary& log) {
-  const pb::HistoryBranch* branch = find_provisional_branch(log.records(), returning.records());
-  if (branch == nullptr || get_log_position(returning) <= get_log_position(branch->origin())) {
-    return false;
-  }
-  const pb::WorkSummary& origin = branch->origin().work();
-  // A branch that has synced every shard may have moved replicas. That is a reason to keep it only
-  // if its job can continue and lacks no commit.
-  pb::WorkSummary work = log.work();
-  if (work.has_branch_origin() && returning.work().has_unfinished_job() &&
-      (work.is_paused() || returning.work().work_hash() != origin.work_hash())) {
-    work.clear_checkpoint_index();
-  }
-  if (!can_withdraw_branch(*branch, work)) return false;
-  // The servers' files of an unfinished job can depend on any batch, also on one without commits.
-  if (returning.work().has_unfinished_job()) {
-    return returning.work().log_index() > origin.log_index();
-  }
-  return returning.work().work_hash() != origin.work_hash() &&
-         log.work().work_hash() == origin.work_hash();
-}
-
-std::string find_outranking_log(const MemberReports& reports, const pb::LogSummary& log) {
-  for (const auto& [address, report] : reports) {
-    if (outranks_branch(report.log(), log)) return address;
-  }
-  return {};
-}
-
 Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap) {
   std::map<uint64_t, int> log_counts;  // By cluster ID.
   for (const auto& [address, report] : reports) {
     if (!report.is_inspected()) {
       return make_error(ErrorCode::kUnavailable, "{} has not inspected its etcd log", address);
-    }
-    if (!find_outranking_log(reports, report.log()).empty()) {
-      return make_error(ErrorCode::kUnavailable, "{} has yet to withdraw its etcd log", address);
     }
     if (report.has_log()) ++log_counts[report.log().records().cluster_id()];
     if (report.has_corrupt_log()) may_bootstrap = false;
@@ -121,7 +80,6 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
     if (may_bootstrap) return reports.begin()->first;
     return make_error(ErrorCode::kDataLoss, "no coordinator has an intact etcd log");
   }
-  RETURN_IF_ERROR(check_corrupt_logs(reports));
   // Positions in the logs of different clusters are not comparable.
   if (log_counts.size() > 1 &&
       std::ranges::all_of(log_counts, [](const auto& entry) { return entry.second == 1; })) {
@@ -139,10 +97,14 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
   const pb::MembershipRecords& seed_records = seed_report.log().records();
   for (const auto& [address, report] : reports) {
     const pb::MembershipRecords& records = report.log().records();
-    if (!report.has_log() || records.cluster_id() != seed_records.cluster_id() ||
-        (continues_history(seed_records, records) &&
-         descends_from_last_writer(seed_records, report.log()))) {
-      continue;
+    if (!report.has_log() || records.cluster_id() != seed_records.cluster_id()) continue;
+    if (continues_history(seed_records, records) &&
+        descends_from_last_writer(seed_records, report.log())) {
+      if (!lacks_unaccepted_writes(seed_records, report.log())) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the etcd logs have diverged: {} has {}, which lacks writes of {}. Start "
+                        "each coordinator whose log is to be discarded with an empty directory",
+                        seed, describe_history(seed_records), address);
     }
     return make_error(
         ErrorCode::kFailedPrecondition,
@@ -164,11 +126,41 @@ std::string select_first_member(const MemberReports& reports, const std::string&
 }
 
 bool is_minority_recovery(const MemberReports& reports, size_t coordinator_count) {
-  const size_t disk_count = std::ranges::count_if(reports, [](const auto& entry) {
-    return entry.second.has_log() || entry.second.has_corrupt_log() ||
-           entry.second.has_withdrawn_log();
-  });
-  return 2 * disk_count < coordinator_count;
+  const size_t log_count =
+      std::ranges::count_if(reports, [](const auto& entry) { return entry.second.has_log(); });
+  return 2 * log_count < coordinator_count;
+}
+
+Status check_log_majority(const MemberReports& reports,
+                          const std::vector<std::string>& coordinator_addresses,
+                          const std::set<std::string>& lost_addresses, bool uses_credentials) {
+  if (!is_minority_recovery(reports, coordinator_addresses.size())) return {};
+  const auto& [holder, holder_report] =
+      *std::ranges::find_if(reports, [](const auto& entry) { return entry.second.has_log(); });
+  // A sole voter is the majority of its cluster, unless a later seed has superseded that.
+  const pb::LogSummary& log = holder_report.log();
+  if (log.is_sole_voter() && compute_seed_term(reports) == log.records().seed_term() + 1) return {};
+
+  std::vector<std::string> other_addresses = coordinator_addresses;
+  std::erase(other_addresses, holder);
+  std::vector<std::string> descriptions;
+  bool is_accepted = true;
+  for (const std::string& address : other_addresses) {
+    is_accepted &= lost_addresses.contains(address);
+    const auto report = reports.find(address);
+    descriptions.push_back(address + (report == reports.end()            ? " does not answer"
+                                      : report->second.has_corrupt_log() ? " has a corrupt log"
+                                                                         : " has no log"));
+  }
+  if (is_accepted) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the only intact etcd log, that of {}, may lack acknowledged commits: {}. Restart those "
+      "coordinators on their disks, which loses nothing, or accept the loss with `spotps recover "
+      "--coordinators {} --lost {}{}`",
+      holder, fmt::join(descriptions, ", and "), fmt::join(coordinator_addresses, ","),
+      fmt::join(other_addresses, ","),
+      uses_credentials ? " --credentials OPERATOR_CREDENTIALS" : "");
 }
 
 uint64_t compute_seed_term(const MemberReports& reports) {

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "base/errors.h"
 #include "etcd/membership.pb.h"
@@ -19,13 +21,6 @@ std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::Lo
 // lineage and branches. Gives each such copy those of the freshest log that it can have replaced.
 void restore_lineages(MemberReports& reports);
 
-// Returns whether the provisional branch of `log` lacks batches of a job that `returning` has, and
-// can still be withdrawn.
-bool outranks_branch(const pb::LogSummary& returning, const pb::LogSummary& log);
-
-// Returns a coordinator whose log outranks the provisional branch of `log`, or "".
-std::string find_outranking_log(const MemberReports& reports, const pb::LogSummary& log);
-
 // Returns the coordinator that recovers a cluster that has no quorum: the one with the highest log
 // position. If none has a log and may_bootstrap is set, returns the one that creates the cluster.
 // An error says why none may start.
@@ -36,8 +31,16 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
 // has an earlier series; that one then starts the cluster, with the freshest log.
 std::string select_first_member(const MemberReports& reports, const std::string& freshest_address);
 
-// Returns whether too few of coordinator_count disks take part to know every earlier seed term.
+// Returns whether fewer than half of coordinator_count coordinators report an intact log.
 bool is_minority_recovery(const MemberReports& reports, size_t coordinator_count);
+
+// Any majority of the disks can have an acknowledged write that the others lack. So if the logs in
+// reports are a minority, returns kFailedPrecondition, with the command that accepts the loss,
+// unless lost_addresses has every coordinator without an intact log. Requires that all reports are
+// inspected, and that one has a log.
+Status check_log_majority(const MemberReports& reports,
+                          const std::vector<std::string>& coordinator_addresses,
+                          const std::set<std::string>& lost_addresses, bool uses_credentials);
 
 // Returns a term above those of all earlier seeds, also of those whose logs are missing.
 uint64_t compute_seed_term(const MemberReports& reports);

@@ -267,24 +267,13 @@ void JobState::resume_job(const pb::JobResumed& record) {
   *spec.mutable_settings() = record.spec().settings();
   spec.set_max_bad_row_count(record.spec().max_bad_row_count());
   if (!needs_conversion(spec) || needs_conversion(record.spec())) return;
-  clear_branch_origin();
   spec.set_format_version(record.spec().format_version());
   *spec.mutable_tables() = record.spec().tables();
   *spec.mutable_legacy_tables() = record.spec().legacy_tables();
   *spec.mutable_scheduling() = record.spec().scheduling();
 }
 
-bool JobState::is_job_provisional() const {
-  return get_term().has_branch_origin() &&
-         get_created_index() > get_term().branch_origin().log_index();
-}
-
-void JobState::clear_branch_origin() {
-  if (fields_.has_term()) fields_.mutable_term()->clear_branch_origin();
-}
-
 void JobState::end_job(pb::JobPhase phase, const std::string& failure_reason) {
-  if (phase != pb::PHASE_CANCELLED || !is_job_provisional()) clear_branch_origin();
   fields_.set_phase(phase);
   fields_.set_failure_reason(failure_reason);
   auto& job_ids = *fields_.mutable_ended_job_ids();
@@ -298,7 +287,6 @@ void JobState::end_job(pb::JobPhase phase, const std::string& failure_reason) {
 void JobState::commit_unit(const pb::UnitCommitted& commit) {
   const AttemptId attempt_id = commit.attempt_id();
   SPOTPS_CHECK(!decided_attempts_.contains(attempt_id));
-  clear_branch_origin();
   const uint32_t unit_count = 1 + commit.further_unit_count();
   for (uint32_t index = 0; index < unit_count; ++index) {
     mark_committed({.clock = commit.clock(), .partition = commit.partition() + index});

@@ -36,8 +36,6 @@ class JobState {
   LogIndex get_log_index() const { return fields_.log_index(); }
   uint64_t get_log_hash() const { return fields_.log_hash(); }
   const pb::TermStarted& get_term() const { return fields_.term(); }
-  // Returns whether the job was created after the term's branch_origin, and so has no commit.
-  bool is_job_provisional() const;
   // False for an unfinished job and for an unknown one.
   bool has_job_ended(uint64_t job_id) const;
   // PHASE_NO_JOB unless the job has ended and its final phase is recorded.
@@ -96,7 +94,6 @@ class JobState {
   void create_job(const pb::JobSpec& spec);
   void add_known_server(const std::string& name);
   void resume_job(const pb::JobResumed& record);
-  void clear_branch_origin();
   void end_job(pb::JobPhase phase, const std::string& failure_reason);
   void commit_unit(const pb::UnitCommitted& commit);
   void mark_committed(UnitId unit);

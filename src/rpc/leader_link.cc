@@ -72,6 +72,8 @@ bool LeaderLink::handle_message(net::ConnectionId connection, const pb::Message&
   }
   if (message.has_not_leader()) {
     foreign_addresses_.erase(get_peer(connection).address);
+    member_errors_by_address_[get_peer(connection).address] =
+        message.not_leader().member_start_error();
     handle_not_leader(connection, message.not_leader().leader_address());
     return false;
   }
@@ -137,6 +139,9 @@ std::string LeaderLink::describe_errors() const {
   if (session_.connection != 0) errors[session_.address] = session_.address + " did not answer";
   std::string text;
   for (const auto& [address, error] : errors) text += (text.empty() ? "" : "; ") + error;
+  for (const auto& [address, error] : member_errors_by_address_) {
+    if (text.find(error) == std::string::npos) text += "; etcd cannot start: " + error;
+  }
   return text;
 }
 
@@ -169,6 +174,7 @@ void LeaderLink::accept_candidate(net::ConnectionId connection) {
   detector_ = {heartbeat_interval_, clock_.now()};
   next_standby_connect_time_ = clock_.now() + kNodeTimeout;
   errors_by_address_.clear();
+  member_errors_by_address_.clear();
   foreign_addresses_.clear();
   if (previous_session.connection == 0) return;
   transport_.close(previous_session.connection);
@@ -276,6 +282,7 @@ LeaderLink::Peer LeaderLink::take_peer(net::ConnectionId connection) {
 void LeaderLink::drop_connection(net::ConnectionId connection, std::string error) {
   const bool is_session = connection == session_.connection;
   spdlog::debug("left a coordinator: {}", error);
+  member_errors_by_address_.erase(get_peer(connection).address);
   errors_by_address_[take_peer(connection).address] = std::move(error);
   if (is_session) listener_.handle_session_loss();
   schedule_hello();

@@ -91,7 +91,7 @@ class LeaderLink {
   bool is_leader_suspected() const { return detector_.is_suspected(clock_.now()); }
   bool has_leader_failed() const { return detector_.has_failed(clock_.now()); }
 
-  // Returns the last error of each coordinator.
+  // Returns the last error of each coordinator, and why their etcd members cannot start.
   std::string describe_errors() const;
 
  private:
@@ -139,6 +139,7 @@ class LeaderLink {
   std::string hinted_address_;
   std::string last_failed_address_;
   std::map<std::string, std::string> errors_by_address_;
+  std::map<std::string, std::string> member_errors_by_address_;
   size_t denial_count_ = 0;
   uint64_t cluster_id_ = 0;
   uint64_t session_address_hash_ = 0;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/job/job_phase.h"
-#include "coordinator/job/job_status.h"
 #include "coordinator/job/job_validation.h"
 #include "protocol/messaging.h"
 #include "protocol/shard_map.h"
@@ -190,7 +189,7 @@ void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
   for (pb::ServerStatus& server : servers) {
     server.clear_replica_count();
     server.clear_synced_replica_count();
-    server.set_state(server.state() == "live" ? "lost" : get_drained_state(status));
+    server.set_state(server.state() == "live" ? "lost" : "drained");
   }
   for (const auto& [connection, session] : sessions_) {
     const auto listed = std::ranges::find(servers, session.hello.name(), &pb::ServerStatus::name);
@@ -198,7 +197,7 @@ void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
     server.set_name(session.hello.name());
     server.set_address(session.hello.address());
     server.set_machine(session.hello.machine());
-    server.set_state(session.hello.is_draining() ? get_drained_state(status) : "live");
+    server.set_state(session.hello.is_draining() ? "drained" : "live");
   }
 }
 
@@ -267,7 +266,6 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
     session.server_id = register_server(session);
     if (!session.server_id) return handle_duplicate_name(connection, session);
     session.job_id = state.get_spec().job_id();
-    pause_for_unknown_job(session.hello);
     if (get_pending_map().servers_size() > server_count) {
       arrival_time_ = std::max(arrival_time_, session.hello_time);
     }
@@ -281,21 +279,6 @@ void ServerSessions::admit_server(net::ConnectionId connection, Session& session
     log_.call_when_durable([this, connection] { start_stream(connection); });
   } else {
     start_stream(connection);
-  }
-}
-
-// The first commit of a provisional job discards the jobs on the absent coordinator disks. A resume
-// is the operator's consent to that.
-void ServerSessions::pause_for_unknown_job(const pb::ServerHello& hello) {
-  const protocol::JobState& state = log_.get_pending_state();
-  if (!state.is_job_provisional() || state.get_pause_change_index() != 0) return;
-  for (const uint64_t job_id : hello.stored_job_ids()) {
-    if (job_id == state.get_spec().job_id() || state.has_job_ended(job_id)) continue;
-    return log_.pause_job(fmt::format(
-        "server {} has files of job {}, which the log lacks since its recovery from a single "
-        "disk. If coordinators run without their disks, start them with those first: resuming "
-        "this new job discards that one",
-        hello.name(), job_id));
   }
 }
 

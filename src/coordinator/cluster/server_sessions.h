@@ -61,7 +61,6 @@ class ServerSessions {
   Status check_log_position(const pb::ServerHello& hello) const;
   void release_servers();
   Status check_server_name(const pb::ServerHello& hello, uint64_t job_id) const;
-  void pause_for_unknown_job(const pb::ServerHello& hello);
   std::optional<protocol::ShardId> find_outdated_shard() const;
   void pause_for_outdated_disks();
   void resume_with_latest_disks();

@@ -21,7 +21,7 @@ void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
     server.set_name(registered.name());
     server.set_address(registered.address());
     server.set_machine(registered.machine());
-    server.set_state(registered.draining() ? get_drained_state(status) : "live");
+    server.set_state(registered.draining() ? "drained" : "live");
   }
   const auto mark_holder = [&](protocol::ServerId server_id) -> pb::ServerStatus& {
     pb::ServerStatus& server = *status.mutable_servers(server_id);
@@ -39,10 +39,6 @@ void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
 }
 
 }  // namespace
-
-const char* get_drained_state(const pb::JobStatus& status) {
-  return status.is_log_provisional() ? "draining" : "drained";
-}
 
 pb::JobStatus make_job_status(const protocol::JobState& state) {
   const pb::JobSpec& spec = state.get_spec();
@@ -69,7 +65,6 @@ pb::JobStatus make_job_status(const protocol::JobState& state) {
   status.set_shard_count(spec.shard_count());
   status.set_under_replicated_shard_count(state.count_under_replicated_shards());
   status.set_log_index(state.get_log_index());
-  status.set_is_log_provisional(state.get_term().has_branch_origin());
   status.set_estimated_example_count(spec.estimated_example_count());
   if (spec.has_prices()) *status.mutable_prices() = spec.prices();
   if (state.get_phase() == pb::PHASE_NO_JOB) status.set_wait_reason("waiting for a job");

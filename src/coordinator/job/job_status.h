@@ -11,10 +11,6 @@ namespace spotps::coordinator {
 // Returns the fields of the status that the log determines.
 pb::JobStatus make_job_status(const protocol::JobState& state);
 
-// Returns the state of a draining server without replicas. The log that replaces a provisional one
-// may still name it as a holder.
-const char* get_drained_state(const pb::JobStatus& status);
-
 // Measures throughput and loss over the last few seconds, or the last few units of each worker if
 // they take longer. A window starts and ends at a commit, because commits come in bursts.
 class RateMeter {

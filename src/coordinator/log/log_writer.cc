@@ -41,12 +41,6 @@ void LogWriter::start_term() {
   term.set_coordinator_address(context_.options.address);
   const uint64_t cluster_id = pending_state_.get_term().cluster_id();
   term.set_cluster_id(cluster_id != 0 ? cluster_id : term.nonce());
-  if (pending_state_.get_term().has_branch_origin()) {
-    *term.mutable_branch_origin() = pending_state_.get_term().branch_origin();
-  } else if (context_.options.is_branch_origin(pending_state_.get_log_hash())) {
-    term.mutable_branch_origin()->set_log_index(pending_state_.get_log_index());
-    term.mutable_branch_origin()->set_log_hash(pending_state_.get_log_hash());
-  }
   append(std::move(record));
 }
 

@@ -49,19 +49,6 @@ EntrySpan find_batches(const StoreKeys& keys, EntrySpan entries, protocol::LogIn
   return find_range(entries, {keys.get_batch_key(first_index), keys.get_batch_key(UINT64_MAX)});
 }
 
-// Returns the highest log index at or after which each shard has synced a replica.
-protocol::LogIndex find_synced_index(const pb::ShardMap& map) {
-  protocol::LogIndex synced_index = map.shards().empty() ? 0 : UINT64_MAX;
-  for (const auto& shard : map.shards()) {
-    protocol::LogIndex shard_index = 0;
-    for (const auto& replica : shard.replicas()) {
-      if (replica.synced()) shard_index = std::max(shard_index, replica.join_index());
-    }
-    synced_index = std::min(synced_index, shard_index);
-  }
-  return synced_index;
-}
-
 }  // namespace
 
 Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value) {
@@ -147,8 +134,7 @@ Result<uint64_t> verify_stored_log(const StoreKeys& keys,
   return tail.write_count();
 }
 
-Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
-                                              const std::vector<etcd::KeyValue>& entries) {
+Result<bool> has_cluster_id(const StoreKeys& keys, const std::vector<etcd::KeyValue>& entries) {
   ASSIGN_OR_RETURN(const pb::JobSnapshot base,
                    decode_snapshot(keys, find_value(entries, keys.get_base_key())));
   protocol::JobState state;
@@ -158,26 +144,7 @@ Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
   for (const etcd::KeyValue& batch : find_batches(keys, entries, base.log_index() + 1)) {
     RETURN_IF_ERROR(state.apply_batch(batch.value).status());
   }
-  uint64_t unit_count = state.get_committed_unit_count();
-  for (uint32_t partition = 0; partition < state.get_spec().load_unit_count(); ++partition) {
-    if (state.is_committed({.clock = protocol::kLoadClock, .partition = partition})) ++unit_count;
-  }
-  pb::WorkSummary work;
-  work.set_work_hash(base::hash_bytes(
-      fmt::format("{} {} {}", state.get_spec().job_id(), unit_count, has_unfinished_job(state))));
-  work.set_log_index(state.get_log_index());
-  work.set_log_hash(state.get_log_hash());
-  work.set_is_upgraded(state.get_term().cluster_id() != 0);
-  work.set_has_branch_origin(state.get_term().has_branch_origin());
-  work.set_is_paused(state.get_phase() == pb::PHASE_PAUSED);
-  work.set_has_unfinished_job(has_unfinished_job(state));
-  if (state.is_job_provisional()) {
-    work.set_first_provisional_index(state.get_term().branch_origin().log_index() + 1);
-  }
-  if (has_unfinished_job(state)) {
-    work.set_checkpoint_index(std::max(base.log_index(), find_synced_index(state.get_shard_map())));
-  }
-  return work;
+  return state.get_term().cluster_id() != 0;
 }
 
 }  // namespace spotps::coordinator

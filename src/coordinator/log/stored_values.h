@@ -26,8 +26,8 @@ Status verify_hash_chain(const StoreKeys& keys, std::span<const etcd::KeyValue> 
 Result<uint64_t> verify_stored_log(const StoreKeys& keys,
                                    const std::vector<etcd::KeyValue>& entries);
 
-// Replays the log in entries, which verify_stored_log has accepted.
-Result<pb::WorkSummary> summarize_stored_work(const StoreKeys& keys,
-                                              const std::vector<etcd::KeyValue>& entries);
+// Replays the log in entries, which verify_stored_log has accepted. Returns whether its last term
+// has a cluster ID, which releases up to 0.3.0 did not write.
+Result<bool> has_cluster_id(const StoreKeys& keys, const std::vector<etcd::KeyValue>& entries);
 
 }  // namespace spotps::coordinator

@@ -61,8 +61,7 @@ void Replica::install_rows(std::shared_ptr<ShardExecutor> executor,
   lacks_slice_ = false;
 }
 
-void Replica::record_checkpoint(protocol::LogIndex index, protocol::LogIndex file_index) {
-  file_index_ = file_index;
+void Replica::record_checkpoint(protocol::LogIndex index) {
   checkpoint_index_ = index;
   absl::erase_if(applied_segments_, [&](const auto& entry) { return entry.second <= index; });
 }

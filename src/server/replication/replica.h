@@ -23,8 +23,6 @@ class Replica {
   protocol::LogPosition get_applied_position() const { return applied_; }
   protocol::LogIndex get_applied_index() const { return applied_.index; }
   protocol::LogIndex get_checkpoint_index() const { return checkpoint_index_; }
-  // The index that its checkpoint file records, after which a restart needs the log.
-  protocol::LogIndex get_file_index() const { return file_index_; }
 
   // Its entry in the shard map; nullptr for a retired replica.
   void set_placement(const pb::ShardMap::Replica* placement);
@@ -65,7 +63,7 @@ class Replica {
   // Replaces the rows by those of a checkpoint or snapshot. Requires that the log has reached it.
   void install_rows(std::shared_ptr<ShardExecutor> executor, protocol::LogPosition position);
 
-  void record_checkpoint(protocol::LogIndex index, protocol::LogIndex file_index);
+  void record_checkpoint(protocol::LogIndex index);
 
   // The WAL segments that hold applied slices which its checkpoint does not include.
   void collect_applied_segments(SegmentSet& segments) const;
@@ -76,7 +74,6 @@ class Replica {
   std::shared_ptr<ShardExecutor> executor_;
   protocol::LogPosition applied_;
   protocol::LogIndex checkpoint_index_;
-  protocol::LogIndex file_index_ = checkpoint_index_;
   protocol::LogIndex min_checkpoint_index_ = log_.get_last_index();
   std::optional<pb::ShardMap::Replica> placement_;
   bool is_recovering_ = false;

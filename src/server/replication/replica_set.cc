@@ -362,7 +362,8 @@ void ReplicaSet::fill_report(pb::ServerReport& report) const {
     if (replica->can_serve_pulls()) {
       report.set_applied_index(std::min(report.applied_index(), replica->get_applied_index()));
     }
-    report.set_checkpoint_index(std::min(report.checkpoint_index(), replica->get_file_index()));
+    report.set_checkpoint_index(
+        std::min(report.checkpoint_index(), replica->get_checkpoint_index()));
     if (replica->is_awaiting_sync()) report.add_caught_up_shards(shard);
     if (replica->is_awaiting_sync() && replica->has_durable_join()) {
       pb::ReplicasSynced& synced = *report.mutable_synced();

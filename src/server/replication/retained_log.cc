@@ -11,13 +11,6 @@ std::optional<protocol::LogIndex> RetainedLog::find_commit_index(
   return found->second;
 }
 
-protocol::LogPosition RetainedLog::get_file_position(protocol::LogPosition position) const {
-  if (!can_be_withdrawn()) return position;
-  const pb::BranchOrigin& origin = state_.get_term().branch_origin();
-  if (position.index <= origin.log_index()) return position;
-  return {origin.log_index(), origin.log_hash()};
-}
-
 Status RetainedLog::install_snapshot(const pb::JobSnapshot& snapshot) {
   ASSIGN_OR_RETURN(state_, protocol::JobState::restore(snapshot));
   reset_entries();

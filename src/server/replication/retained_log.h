@@ -51,16 +51,6 @@ class RetainedLog {
             get_entry(position.index).position.hash != position.hash);
   }
 
-  // Returns whether this is a provisional branch that another log of the same job may replace.
-  bool can_be_withdrawn() const {
-    return state_.get_term().has_branch_origin() && !state_.is_job_provisional();
-  }
-
-  // Returns the position that a file records for `position`. Until the first commit of a
-  // provisional branch that is the branch's origin, which has the same rows, so the file survives a
-  // withdrawal.
-  protocol::LogPosition get_file_position(protocol::LogPosition position) const;
-
   // Returns whether the log has been in that term since the job's start or the last snapshot.
   bool has_term(uint64_t term_nonce) const { return term_nonces_.contains(term_nonce); }
 

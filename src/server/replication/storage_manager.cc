@@ -53,26 +53,12 @@ void StorageManager::start_recovery() {
 void StorageManager::open_files() {
   wal_.open([this] { start_operations(); });
   const auto shards = std::make_shared<std::vector<protocol::ShardId>>();
-  const auto positions = std::make_shared<std::vector<protocol::LogPosition>>();
-  const bool can_be_withdrawn = replicas_.get_log().can_be_withdrawn();
   context_.run_in_background(
-      [this, shards, positions, can_be_withdrawn]() -> Status {
+      [this, shards]() -> Status {
         ASSIGN_OR_RETURN(*shards, checkpoints_.open_directory());
-        if (!can_be_withdrawn) return {};
-        // The other log may assign further shards to this server, whose later checkpoints a new
-        // replica would replace. A corrupt checkpoint is an error only if it is loaded.
-        for (const protocol::ShardId shard : *shards) {
-          const Result<protocol::LogPosition> position = checkpoints_.read_position(shard);
-          if (position.status().code() == ErrorCode::kDataLoss) continue;
-          RETURN_IF_ERROR(position.status());
-          positions->push_back(*position);
-        }
         return {};
       },
-      [this, shards, positions] {
-        for (const protocol::LogPosition position : *positions) {
-          if (!verify_position(position)) return;
-        }
+      [this, shards] {
         stored_shards_.insert(shards->begin(), shards->end());
         unloaded_shards_ = stored_shards_;
         has_found_foreign_files_ = !std::ranges::all_of(
@@ -146,7 +132,6 @@ void StorageManager::run_maintenance(uint32_t disk_server_count) {
 }
 
 bool StorageManager::has_verified_replicas(protocol::ShardId shard) const {
-  if (replicas_.get_log().can_be_withdrawn()) return false;  // Its shard map is not final.
   const protocol::JobState& state = replicas_.get_log().get_state();
   const pb::ShardMap& map = state.get_shard_map();
   if (std::cmp_greater_equal(shard, map.shards_size()) ||
@@ -278,11 +263,6 @@ void StorageManager::release_wal_segments() {
       applied_bytes > limits.max_applied_bytes || committed_bytes > limits.max_committed_bytes;
   wal_.limit_spare_bytes(std::max(limits.max_applied_bytes, retained_bytes) - retained_bytes);
   wal_.set_segment_bytes(limits.segment_bytes);
-  // The other log may have committed slices that a provisional branch has aborted. They yield only
-  // to a stage that needs their space, without which the branch could never commit.
-  if (replicas_.get_log().can_be_withdrawn() && !wal_.is_waiting_for_space()) {
-    wal_.collect_closed_segments(segments);
-  }
   wal_.release_segments(segments);
 }
 
@@ -374,7 +354,7 @@ void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
       },
       [this, shard, replica, rows, position] {
         if (!verify_position(*position)) return;
-        replica->record_checkpoint(position->index, position->index);
+        replica->record_checkpoint(position->index);
         replicas_.install_rows(*replica, rows, *position);
         disk_budget_.record_checkpoint_file(shard, get_checkpoint_bytes(*replica));
         finish_operation(shard);
@@ -401,7 +381,6 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   CheckpointWrite& write = checkpoint_writes_[shard];
   write.progress_time = context_.now();
   write.position = replica->get_applied_position();
-  write.file_position = replicas_.get_log().get_file_position(write.position);
   write.scan = std::make_unique<ShardScan>(context_, replica->get_executor());
   write.replica = std::move(replica);
   if (!idle_writers_.empty()) {
@@ -410,7 +389,7 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   }
   context_.run_in_background(
       [this, shard, &write] {
-        return checkpoints_.start_checkpoint(shard, write.file_position, write.writer);
+        return checkpoints_.start_checkpoint(shard, write.position, write.writer);
       },
       [this, &write] { read_next_chunk(write); });
 }
@@ -431,7 +410,7 @@ void StorageManager::write_chunk(CheckpointWrite& write, const ShardScan::Chunk&
       [this, shard, &write, chunk] { return checkpoints_.write_chunk(shard, chunk, write.writer); },
       [this, shard, &write, is_last = chunk.is_last] {
         if (!is_last) return read_next_chunk(write);
-        write.replica->record_checkpoint(write.position.index, write.file_position.index);
+        write.replica->record_checkpoint(write.position.index);
         disk_budget_.record_checkpoint_file(shard, write.writer.get_offset());
         idle_writers_.push_back(std::move(write.writer));
         finish_operation(shard);

@@ -51,7 +51,6 @@ class StorageManager {
   struct CheckpointWrite {
     std::shared_ptr<Replica> replica;
     protocol::LogPosition position;
-    protocol::LogPosition file_position;
     std::unique_ptr<ShardScan> scan;
     RecordWriter writer;
     base::TimePoint progress_time;

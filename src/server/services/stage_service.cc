@@ -115,8 +115,7 @@ void StageService::start_validation(StageKey key, base::Buffer payload,
 void StageService::write_stage(StageKey key, base::Buffer payload,
                                std::shared_ptr<const Stage> stage) {
   const RetainedLog& log = replicas_.get_log();
-  wal_.append_entry({key.first, std::move(payload),
-                     log.get_file_position(log.get_entry(log.get_last_index()).position)},
+  wal_.append_entry({key.first, std::move(payload), log.get_entry(log.get_last_index()).position},
                     [this, &log, key, stage = std::move(stage)](SegmentNumber segment) {
                       replicas_.add_stage(key.first, {stage, segment});
                       durable_stages_.insert(key);

@@ -73,27 +73,14 @@ Result<std::vector<protocol::ShardId>> CheckpointDirectory::open_directory() {
   return shards;
 }
 
-Result<CheckpointDirectory::OpenCheckpoint> CheckpointDirectory::open_checkpoint(
-    protocol::ShardId shard) {
+Result<protocol::LogPosition> CheckpointDirectory::load_checkpoint(protocol::ShardId shard,
+                                                                   table::ShardRows& rows) {
   const Generation generation = get_shard_files(shard).generation;
   const std::string path = get_checkpoint_path(shard, generation);
   ASSIGN_OR_RETURN(auto reader,
                    RecordReader::open(file_system_, path, get_file_id(shard, generation)));
   std::span<const std::byte> body;
   ASSIGN_OR_RETURN(const auto position, read_header<protocol::LogPosition>(reader, path, body));
-  return OpenCheckpoint{path, std::move(reader), position};
-}
-
-Result<protocol::LogPosition> CheckpointDirectory::read_position(protocol::ShardId shard) {
-  ASSIGN_OR_RETURN(const auto checkpoint, open_checkpoint(shard));
-  return checkpoint.position;
-}
-
-Result<protocol::LogPosition> CheckpointDirectory::load_checkpoint(protocol::ShardId shard,
-                                                                   table::ShardRows& rows) {
-  ASSIGN_OR_RETURN(auto checkpoint, open_checkpoint(shard));
-  auto& [path, reader, position] = checkpoint;
-  std::span<const std::byte> body;
   while (true) {
     const uint64_t offset = reader.get_offset();
     ASSIGN_OR_RETURN(const auto header, read_header<ChunkHeader>(reader, path, body));

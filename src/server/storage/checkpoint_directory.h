@@ -21,9 +21,6 @@ class CheckpointDirectory {
   // present. Precedes the other calls.
   Result<std::vector<protocol::ShardId>> open_directory();
 
-  // Reads only the checkpoint's first record. Returns kDataLoss if that is corrupt.
-  Result<protocol::LogPosition> read_position(protocol::ShardId shard);
-
   // Inserts the checkpoint's rows into the empty rows. Returns kDataLoss if the file is corrupt.
   Result<protocol::LogPosition> load_checkpoint(protocol::ShardId shard, table::ShardRows& rows);
 
@@ -47,13 +44,6 @@ class CheckpointDirectory {
     std::string unfinished_path;  // Empty if there is none.
   };
 
-  struct OpenCheckpoint {
-    std::string path;
-    RecordReader reader;  // At the first chunk.
-    protocol::LogPosition position;
-  };
-
-  Result<OpenCheckpoint> open_checkpoint(protocol::ShardId shard);
   ShardFiles& get_shard_files(protocol::ShardId shard);
   std::string get_checkpoint_path(protocol::ShardId shard, Generation generation) const;
   std::string get_temporary_path(Generation generation) const;

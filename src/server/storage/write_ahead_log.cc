@@ -87,10 +87,6 @@ void WriteAheadLog::append_entry(WalEntry entry, AppendCallback on_finished) {
   start_writes();
 }
 
-void WriteAheadLog::collect_closed_segments(SegmentSet& segments) const {
-  for (const auto& [segment, bytes] : closed_segment_bytes_) segments.insert(segment);
-}
-
 void WriteAheadLog::release_segments(const SegmentSet& required_segments) {
   if (open_start_time_) return;
   std::erase_if(closed_segment_bytes_, [&](const auto& closed_segment) {

@@ -49,8 +49,6 @@ class WriteAheadLog {
   // True while the disk budget refuses the next entry.
   bool is_waiting_for_space() const { return space_wait_start_time_.has_value(); }
 
-  void collect_closed_segments(SegmentSet& segments) const;
-
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
 

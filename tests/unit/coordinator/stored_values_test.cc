@@ -84,31 +84,5 @@ TEST(VerifyStoredLogTest, DetectsEveryFlippedBit) {
   }
 }
 
-TEST(SummarizeStoredWorkTest, WorkHashChangesWithEachLoadUnit) {
-  const StoreKeys keys("spotps/");
-  std::vector<pb::LogRecord> records(3);
-  pb::JobSpec& spec = *records[0].mutable_job_created();
-  spec.set_job_id(1);
-  spec.set_load_unit_count(2);
-  for (const uint32_t partition : {0, 1}) {
-    pb::UnitCommitted& commit = *records[partition + 1].mutable_unit_committed();
-    commit.set_attempt_id(partition + 1);
-    commit.set_clock(protocol::kLoadClock);
-    commit.set_partition(partition);
-  }
-  std::vector<etcd::KeyValue> entries;
-  std::set<uint64_t> work_hashes;
-  for (const pb::LogRecord& record : records) {
-    pb::LogBatch batch;
-    batch.set_index(entries.size() + 1);
-    if (!entries.empty()) batch.set_previous_hash(base::hash_bytes(entries.back().value));
-    *batch.add_records() = record;
-    entries.push_back({keys.get_batch_key(batch.index()), batch.SerializeAsString()});
-    const Result<pb::WorkSummary> work = summarize_stored_work(keys, entries);
-    ASSERT_TRUE(work.ok()) << work.status().message();
-    EXPECT_TRUE(work_hashes.insert(work->work_hash()).second) << "batch " << batch.index();
-  }
-}
-
 }  // namespace
 }  // namespace spotps::coordinator

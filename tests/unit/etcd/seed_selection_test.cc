@@ -71,8 +71,6 @@ TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
       {"a member runs", make_log_report(2, 9), empty, pb::MemberReport(), ""},
       {"only log is corrupt", empty, corrupt, empty, ""},
       {"two other logs are intact", corrupt, make_log_report(2, 9), make_log_report(2, 8), "b"},
-      {"two corrupt logs", corrupt, make_log_report(2, 9), corrupt, ""},
-      {"a corrupt log and an empty disk", corrupt, make_log_report(2, 9), empty, ""},
       {"one foreign disk", make_log_report(9, 9, 8), make_log_report(2, 8), make_log_report(2, 9),
        "c"},
       {"no majority of one cluster", make_log_report(9, 9, 8), make_log_report(2, 9), empty, ""},
@@ -98,78 +96,50 @@ TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
   }
 }
 
-TEST(SelectSeedTest, ProvisionalBranchIsWithdrawnOnlyWhileNothingDependsOnIt) {
-  const struct {
-    const char* name;
-    bool is_provisional;
-    uint64_t branch_work_hash, checkpoint_index, returning_work_hash;
-    int64_t returning_revision;
-    bool is_withdrawn;
-  } test_cases[] = {
-      {"more work", true, 1, 20, 2, 10, true},
-      {"declared lost", false, 1, 20, 2, 10, false},
-      {"the branch has work", true, 3, 20, 2, 10, false},
-      {"every shard has a checkpoint in the branch", true, 1, 21, 2, 10, false},
-      {"longer log with the same work", true, 1, 20, 1, 10, false},
-      {"shorter log", true, 1, 20, 2, 8, false},
-  };
-  for (const auto& test_case : test_cases) {
-    SCOPED_TRACE(test_case.name);
+TEST(SelectSeedTest, BranchOfRelease040DoesNotSupersedeALongerLog) {
+  for (const uint64_t returning_write_count : {9, 10, 11}) {
     pb::MemberReport branch = make_branch_report(3, 3, 1);
-    pb::LogSummary& log = *branch.mutable_log();
-    log.mutable_work()->set_work_hash(test_case.branch_work_hash);
-    log.mutable_work()->set_checkpoint_index(test_case.checkpoint_index);
-    if (test_case.is_provisional) {
-      pb::LogSummary& origin = *log.mutable_records()->mutable_branches(0)->mutable_origin();
-      origin = make_log_report(2, 9).log();
-      origin.mutable_work()->set_work_hash(1);
-      origin.mutable_work()->set_log_index(20);
-    }
-    pb::MemberReport returning = make_log_report(2, test_case.returning_revision);
-    returning.mutable_log()->mutable_work()->set_work_hash(test_case.returning_work_hash);
-    const MemberReports reports = {{"a", returning}, {"b", branch}, {"c", returning}};
-    EXPECT_EQ(find_outranking_log(reports, log), test_case.is_withdrawn ? "a" : "");
-    const Result<std::string> seed = select_seed(reports, true);
-    EXPECT_EQ(seed.ok() ? *seed : "", test_case.is_withdrawn ? "" : "b");
+    pb::HistoryBranch& record = *branch.mutable_log()->mutable_records()->mutable_branches(0);
+    record.mutable_origin()->set_write_count(10);
+    pb::MemberReport returning = make_log_report(2, 9);
+    returning.mutable_log()->set_write_count(returning_write_count);
+    const Result<std::string> seed =
+        select_seed({{"a", returning}, {"b", branch}, {"c", returning}}, true);
+    EXPECT_EQ(seed.ok() ? *seed : "", returning_write_count > 10 ? "" : "b");
   }
 }
 
-TEST(SelectSeedTest, LongerLogOfAnUnfinishedJobOutranksABranchWithoutCommits) {
-  const struct {
-    const char* name;
-    uint64_t branch_work_hash, first_provisional_index, returning_work_hash, returning_log_index;
-    bool has_unfinished_job, is_withdrawn;
-  } test_cases[] = {
-      {"more batches with the same work", 1, 0, 1, 21, true, true},
-      {"the same batches", 1, 0, 1, 20, true, false},
-      {"more batches between jobs", 1, 0, 1, 21, false, false},
-      {"the branch has only created a job", 3, 21, 2, 30, true, true},
-      {"the branch has ended a job before", 3, 25, 2, 30, true, false},
-      {"the returning job has ended", 3, 21, 2, 30, false, false},
-  };
-  for (const auto& test_case : test_cases) {
-    SCOPED_TRACE(test_case.name);
-    pb::LogSummary log = make_branch_report(3, 3, 1).log();
-    log.mutable_work()->set_work_hash(test_case.branch_work_hash);
-    log.mutable_work()->set_first_provisional_index(test_case.first_provisional_index);
-    pb::LogSummary& origin = *log.mutable_records()->mutable_branches(0)->mutable_origin();
-    origin = make_log_report(2, 9).log();
-    origin.mutable_work()->set_work_hash(1);
-    origin.mutable_work()->set_log_index(20);
-    pb::LogSummary returning = make_log_report(2, 10).log();
-    returning.mutable_work()->set_work_hash(test_case.returning_work_hash);
-    returning.mutable_work()->set_log_index(test_case.returning_log_index);
-    returning.mutable_work()->set_has_unfinished_job(test_case.has_unfinished_job);
-    EXPECT_EQ(outranks_branch(returning, log), test_case.is_withdrawn);
-  }
-}
-
-TEST(SelectSeedTest, RecoveryWithoutACoordinatorAcceptsACorruptLog) {
+TEST(CheckLogMajorityTest, OneLogRequiresThatBothOthersAreDeclaredLost) {
+  const pb::MemberReport log = make_log_report(2, 9);
   pb::MemberReport corrupt = make_empty_report();
   corrupt.set_has_corrupt_log(true);
-  const Result<std::string> seed =
-      select_seed({{"a", corrupt}, {"b", make_log_report(2, 9)}}, false);
-  EXPECT_EQ(seed.ok() ? *seed : "", "b");
+  const std::optional<pb::MemberReport> others[] = {log, make_empty_report(), corrupt, {}};
+  const std::set<std::string> declarations[] = {{}, {"a"}, {"c"}, {"a", "b"}, {"a", "c"}};
+  for (const auto& first : others) {
+    for (const auto& last : others) {
+      MemberReports reports = {{"b", log}};
+      if (first) reports["a"] = *first;
+      if (last) reports["c"] = *last;
+      const bool has_majority = (first && first->has_log()) || (last && last->has_log());
+      for (const std::set<std::string>& lost : declarations) {
+        const Status status = check_log_majority(reports, {"a", "b", "c"}, lost, false);
+        EXPECT_EQ(status.ok(), has_majority || (lost.contains("a") && lost.contains("c")));
+        EXPECT_TRUE(status.ok() ||
+                    status.message().ends_with("`spotps recover --coordinators a,b,c --lost a,c`"))
+            << status.message();
+      }
+    }
+  }
+}
+
+TEST(CheckLogMajorityTest, SoleVoterIsAMajorityUntilALaterSeedIsAccepted) {
+  MemberReports reports = {
+      {"a", make_log_report(2, 9)}, {"b", make_empty_report()}, {"c", make_empty_report()}};
+  reports["a"].mutable_log()->set_is_sole_voter(true);
+  reports["c"].set_seed_term(2);
+  EXPECT_TRUE(check_log_majority(reports, {"a", "b", "c"}, {}, false).ok());
+  reports["c"].set_seed_term(3);
+  EXPECT_FALSE(check_log_majority(reports, {"a", "b", "c"}, {}, false).ok());
 }
 
 TEST(SelectSeedTest, SeedsThatNoPeerHasJoinedDoNotMakeLogsDiverge) {
