@@ -3,11 +3,12 @@
 import base64
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 
-from harness import allocate_loopback_host, is_running, pause_processes, wait_until
+from harness import allocate_loopback_host, is_running, pause_processes, run_spotps, wait_until
 
 ETCD_CLIENT_PORT_OFFSET = 13
 ETCD_PEER_PORT_OFFSET = 26
@@ -28,6 +29,12 @@ def run_etcdctl(endpoint, *arguments, timeout_seconds=5):
          f"--dial-timeout={timeout_seconds}s", "--write-out=json", *map(str, arguments)],
         capture_output=True, text=True, env={**os.environ, "ETCDCTL_API": "3"})
     return json.loads(result.stdout) if result.returncode == 0 else None
+
+
+def find_recover_command(text):
+    """Returns the arguments of the command that text names to accept a loss, or None."""
+    match = re.search(r"accept the loss with `spotps (recover [^`]*)`", text)
+    return match and match[1].split()
 
 
 class CoordinatorGroup:
@@ -56,7 +63,8 @@ class CoordinatorGroup:
 
     def kill(self, *indexes):
         """Kills only the coordinators, and checks that their etcd members die with them."""
-        etcd_pids = [self.get_etcd_pid(index) for index in indexes]
+        etcd_pids = [self.get_etcd_pid(index) for index in indexes
+                     if (self.data_directories[index] / "etcd.pid").exists()]
         for index in indexes:
             self.processes[index].send_signal(signal.SIGKILL)
         for index in indexes:
@@ -124,3 +132,17 @@ class CoordinatorGroup:
 
     def wait_for_log_line(self, index, text):
         wait_until(lambda: text in self.processes[index].read_log(), f"the log says '{text}'")
+
+    def wait_for_recover_command(self, *lost_indexes):
+        """Waits until every member refuses to start, and returns the command that they name."""
+        expected_command = ["recover", "--coordinators", self.address_list, "--lost",
+                            ",".join(self.addresses[index] for index in lost_indexes)]
+        for address in self.addresses:
+            assert expected_command == wait_until(lambda: find_recover_command(run_spotps(
+                "ready", "--coordinators", self.address_list, "--etcd-member", address,
+                check=False).stderr), f"{address} names the command")
+        return expected_command
+
+    def accept_loss(self, *lost_indexes):
+        run_spotps(*self.wait_for_recover_command(*lost_indexes))
+        self.wait_for_voters()

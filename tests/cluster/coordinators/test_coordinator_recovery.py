@@ -146,7 +146,8 @@ def test_damaged_database_is_not_the_seed(group, start_spotps, tmp_path, prefix)
     assert "is corrupt" in group.processes[0].read_log()
 
 
-def test_stale_log_does_not_replace_two_damaged_logs(group):
+@pytest.mark.parametrize("erases_disks", [False, True])
+def test_stale_log_does_not_replace_two_damaged_logs(group, erases_disks):
     start_and_write(group)
     group.check_keys()
     stale_count = group.acknowledged_count
@@ -162,12 +163,16 @@ def test_stale_log_does_not_replace_two_damaged_logs(group):
     text = wait_for_log_text(group.processes[0], "has joined", "may lack acknowledged commits")
     assert text != "has joined"
     assert [list_directories(group, index) for index in (0, 1)] == directories
-    group.kill(0, 1)
-    group.erase_disk(0)
-    group.erase_disk(1)
-    group.start(0, 1)
+    if erases_disks:
+        group.kill(0, 1)
+        group.erase_disk(0)
+        group.erase_disk(1)
+        group.start(0, 1)
+    group.accept_loss(0, 1)
     group.acknowledged_count = stale_count
     group.check_keys()
+    for index in () if erases_disks else (0, 1):
+        wait_until(lambda: list_directories(group, index, "retained-member-*"), "a retained log")
 
 
 def test_member_with_a_damaged_database_is_replaced_when_another_joins(group, start_spotps,
@@ -269,7 +274,8 @@ def test_seed_has_the_earliest_etcd_version(group, tmp_path, monkeypatch):
         with monkeypatch.context() as patch:
             patch.setenv("PATH", f"{script_path.parent}:{os.environ['PATH']}")
             group.start(index)
-    wait_until(lambda: any("restarting etcd" in process.read_log() for process in group.processes))
+    group.accept_loss(1, 2)
+    assert any("restarting etcd" in process.read_log() for process in group.processes)
     assert "restarting etcd" not in group.processes[0].read_log()
     group.check_keys()
     assert read_values(group, 2, "large/") == [large_value.encode()] * 15

@@ -12,7 +12,7 @@ import time
 import pytest
 
 from coordinator_group import (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, CoordinatorGroup,
-                               offset_address, run_etcdctl)
+                               find_recover_command, offset_address, run_etcdctl)
 from harness import (FIXTURE_DIRECTORY, allocate_loopback_host, is_running, pause_processes,
                      run_spotps, wait_until)
 from integer_job import make_job_arguments
@@ -175,8 +175,35 @@ def test_two_empty_disks_do_not_bootstrap_a_second_cluster(group):
     group.wait_for_log_line(0, WAIT_MESSAGE)
     assert not (group.data_directories[0] / "etcd.pid").exists()
     group.start(2)
+    for index in range(3):
+        group.wait_for_log_line(index, "accept the loss with")
+        assert group.run_etcdctl(index, "get", "x", timeout_seconds=1) is None
+    assert not any((directory / "etcd.pid").exists() for directory in group.data_directories[:2])
+    group.accept_loss(0, 1)
     group.check_keys()
     assert group.get_cluster_id(0) == cluster_id
+
+
+@pytest.mark.parametrize("is_second_running", [True, False])
+def test_recover_requires_both_coordinators_without_a_log(group, is_second_running):
+    def run_recover(*lost_indexes):
+        return run_spotps("recover", "--coordinators", group.address_list, "--lost",
+                          ",".join(group.addresses[index] for index in lost_indexes), check=False)
+
+    group.check_keys()
+    group.kill(0, 1, 2)
+    group.erase_disk(0)
+    group.erase_disk(1)
+    running_indexes = (0, 1, 2) if is_second_running else (0, 2)
+    group.start(*running_indexes)
+    group.wait_for_log_line(2, "cannot start yet")
+    result = run_recover(1)
+    assert result.returncode == 1
+    assert find_recover_command(result.stderr)[-1] == ",".join(group.addresses[:2])
+    assert "is not lost" in run_recover(1, 2).stderr
+    assert group.run_etcdctl(2, "get", "x", timeout_seconds=1) is None
+    assert "commits may be lost" in run_recover(0, 1).stderr
+    group.check_keys(running_indexes)
 
 
 def test_corrupt_log_is_not_used(group):
@@ -191,7 +218,8 @@ def test_corrupt_log_is_not_used(group):
     assert "is corrupt" in group.processes[0].read_log()
 
 
-def test_recover_restores_the_quorum_without_a_lost_machine(group):
+@pytest.mark.parametrize("is_disk_erased", [False, True])
+def test_recover_restores_the_quorum_without_a_lost_machine(group, is_disk_erased):
     def run_recover(lost_index):
         return run_spotps("recover", "--coordinators", group.address_list,
                           "--lost", group.addresses[lost_index], check=False)
@@ -201,9 +229,12 @@ def test_recover_restores_the_quorum_without_a_lost_machine(group):
     group.write_keys(1)
     assert "nothing to recover" in run_recover(0).stderr
     group.kill(1, 2)
-    group.erase_disk(1)
+    if is_disk_erased:
+        group.erase_disk(1)
     group.start(1, 2)
     result = wait_until(lambda: "refused" not in (result := run_recover(0)).stderr and result)
+    if is_disk_erased:
+        result = run_spotps(*find_recover_command(result.stderr))
     assert result.returncode == 0, result.stderr
     group.check_keys((1, 2))
     group.write_keys(1)
@@ -267,6 +298,18 @@ def test_abandoned_seed_does_not_outrank_later_writes(group, tmp_path, monkeypat
     group.restore_disk(seed_index)
     group.start(0, 1, 2)
     group.check_keys()
+
+
+def test_interrupted_first_start_needs_no_operator(start_spotps, tmp_path, monkeypatch):
+    group = CoordinatorGroup(start_spotps, tmp_path)
+    with block_joining_members(monkeypatch, tmp_path):
+        group.start(0, 1, 2)
+    wait_until(lambda: (group.data_directories[1] / "etcd.pid").exists(), "a member is joining")
+    cluster_id = group.get_cluster_id(0)
+    group.kill(0, 1, 2)
+    group.start(0, 1, 2)
+    group.check_keys()
+    assert group.get_cluster_id(1) == cluster_id
 
 
 def install_blocking_etcd(monkeypatch, directory):

@@ -71,5 +71,6 @@ def test_recovery_uses_the_version_of_the_installed_etcd(group, tmp_path, monkey
     for index in (1, 2):  # Coordinator 0 then has the freshest log.
         group.erase_disk(index)
         start_coordinator(index)
-    wait_until(lambda: any("restarting etcd" in process.read_log() for process in group.processes))
+    group.accept_loss(1, 2)
+    assert any("restarting etcd" in process.read_log() for process in group.processes)
     assert "restarting etcd" not in group.processes[0].read_log()

@@ -2,12 +2,15 @@
 
 import os
 import shutil
+import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from check_integer_sums import read_commits
-from harness import get_status, pause_processes, read_trace_events, wait_until
+from coordinator_group import find_recover_command
+from harness import pause_processes, read_trace_events, run_spotps, wait_until
 from integer_job import check_job_result, make_job_arguments
 from standing_cluster import StandingCluster
 
@@ -17,7 +20,6 @@ PAUSED_STATUS = 4
 QUARTER_SPEED = 0.25
 RECOVERY_TIMEOUT_SECONDS = 25
 REPLICAS_PER_SERVER = 16
-SHARD_COUNT = 24
 
 
 class TracedJob:
@@ -82,11 +84,10 @@ class TracedJob:
         self.kill_clients_and_servers()
         self.unmount_disks("coordinator")
         self.group.start(0, 1, 2)
-        self.group.wait_for_voters()
+        self.group.wait_for_recover_command(0, 1)
 
-    def get_status_field(self, name):
-        """Returns None if no coordinator answers."""
-        return (get_status(self.group.address_list, "--timeout-seconds", 2) or {}).get(name)
+    def read_server_files(self):
+        return {path: path.read_bytes() for path in self._directory.glob("server-?/job-*/*")}
 
     def list_checkpoints(self, server_index):
         return set(self._directory.glob(f"server-{server_index}/job-*/*.checkpoint"))
@@ -105,29 +106,21 @@ class TracedJob:
                                for index in indexes), "new checkpoints")
         self.cluster.wait_for_status(lambda status: status["under_replicated_shard_count"] == 0)
 
-    def drain_server(self, index):
-        """Returns whether the server may be removed. Its replicas have moved in either case."""
-        result = self.cluster.run_command("drain-server", f"server-{index}", check=False)
-        assert result.returncode == 0 or "until the job commits" in result.stderr, result.stderr
-        assert self.get_server_status(index)["replica_count"] == 0
-        return result.returncode == 0
-
-    def get_server_status(self, index):
-        return next(server for server in self.cluster.wait_for_status()["servers"]
-                    if server["name"] == f"server-{index}")
-
-    def finish(self):
+    def run_at_full_speed(self):
         (self._directory / "worker-0").write_text(f"{FULL_SPEED}\n")
-        self.start_servers()
-        self.start_worker()
-        self.start_submitter().wait_for_success()
+
+    def check_result(self, acknowledged_attempts):
         check_job_result(self._directory / "out", CLOCK_COUNT)
+        assert acknowledged_attempts <= set(read_commits(self._directory / "out")[:, 2].tolist())
+        assert all(process.is_running() for process in self.group.processes)
 
     def finish_and_check(self):
         acknowledged_attempts = self.list_acknowledged_attempts()
-        self.finish()
-        assert acknowledged_attempts <= set(read_commits(self._directory / "out")[:, 2].tolist())
-        assert all(process.is_running() for process in self.group.processes)
+        self.run_at_full_speed()
+        self.start_servers()
+        self.start_worker()
+        self.start_submitter().wait_for_success()
+        self.check_result(acknowledged_attempts)
 
 
 @pytest.fixture
@@ -144,22 +137,47 @@ def job(start_spotps, tmp_path):
 def test_returning_disks_restore_every_acknowledged_commit(job, restarts):
     job.restart_from_stale_log()
     job.start_servers()
-    assert [server.wait_for_exit() for server in job.cluster.servers] == [1, 1, 1]
+    job.start_worker()
     submitter = job.start_submitter()
-    assert submitter.wait_for_exit() == PAUSED_STATUS
+    wait_until(lambda: find_recover_command(submitter.read_log()), "the submitter says why")
     for indexes in restarts:
         job.restart_with_disks(*indexes)
+    acknowledged_attempts = job.list_acknowledged_attempts()
+    job.run_at_full_speed()
+    submitter.wait_for_success()
+    job.check_result(acknowledged_attempts)
+    assert all(server.is_running() for server in job.cluster.servers)
+
+
+def test_no_command_or_server_changes_anything_beside_two_empty_disks(job):
+    job.restart_from_stale_log()
+    acknowledged_attempts = job.list_acknowledged_attempts()
+    server_files = job.read_server_files()
+    job.start_servers()
+    job.add_servers((3, 4))
+    job.start_worker()
+    job.start_submitter()
+    commands = [job.cluster.start_command(*arguments) for arguments in
+                [["status"], ["cancel"], ["drain-server", "server-0"], ["ready", "--server", "a"]]]
+    expected_command = job.group.wait_for_recover_command(0, 1)
+    for command in commands:
+        assert command.wait_for_exit() == 1
+        assert find_recover_command(command.read_log()) == expected_command
+    for process in job.group.processes:
+        assert wait_until(lambda: find_recover_command(process.read_log())) == expected_command
+    assert server_files and job.read_server_files() == server_files
+    assert job.list_acknowledged_attempts() == acknowledged_attempts
+    job.kill_clients_and_servers()
+    job.restart_with_disks(0, 1)
     job.finish_and_check()
-    assert "may lack committed work" in submitter.read_log()
-    assert "is kept" not in submitter.read_log()
 
 
 def test_servers_may_have_been_on_the_unmounted_disks_too(job):
     job.restart_from_stale_log()
     job.unmount_disks("server")
-    job.start_servers((0, 1))
-    wait_until(lambda: len(job.cluster.list_job_directories((0, 1))) == 2, "both servers join")
-    job.cluster.wait_for_status(lambda status: status["under_replicated_shard_count"] > 0)
+    job.start_servers()
+    for server in job.cluster.servers:
+        wait_until(lambda: "listens on" in server.read_log(), "the server runs")
     job.kill_clients_and_servers()
     for index in (0, 1):
         job.mount_disk("server", index)
@@ -167,9 +185,33 @@ def test_servers_may_have_been_on_the_unmounted_disks_too(job):
     job.finish_and_check()
 
 
+def test_job_continues_after_recover_if_the_third_log_has_every_commit(job):
+    job.kill_clients_and_servers()
+    job.group.write_keys(2)
+    job.group.kill(2)
+    job.restart_without_disks()
+    job.group.accept_loss(0, 1)
+    job.restart_servers_and_sync((0, 1, 2))
+    job.cluster.run_command("drain-server", "server-0")  # It needs no commit.
+    job.kill_clients_and_servers()
+    job.finish_and_check()
+
+
+def test_job_pauses_after_recover_if_the_servers_have_later_commits(job):
+    job.restart_from_stale_log()
+    job.group.accept_loss(0, 1)
+    job.start_servers()
+    assert [server.wait_for_exit() for server in job.cluster.servers] == [1, 1, 1]
+    submitter = job.start_submitter()
+    assert submitter.wait_for_exit() == PAUSED_STATUS
+    assert "may lack committed work" in submitter.read_log()
+    assert "is kept" not in submitter.read_log()
+
+
 @pytest.mark.parametrize("restarts", [[(0, 1)], [(1,), (0,)]], ids=["together", "one at a time"])
 def test_returning_disks_are_retained_and_do_not_undo_a_cancellation(job, restarts):
     job.restart_from_stale_log()
+    job.group.accept_loss(0, 1)
     job.cluster.wait_for_status()
     job.cluster.run_command("cancel")
     job.group.write_keys(2)  # The disk that stays then has the cancellation.
@@ -181,7 +223,6 @@ def test_returning_disks_are_retained_and_do_not_undo_a_cancellation(job, restar
         assert len(list(directory.glob("etcd/retained-member-*"))) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the units run again")
 def test_commits_survive_a_start_without_any_disk_that_has_seen_them(job, tmp_path):
     job.kill_clients_and_servers()
     for index in range(3):
@@ -195,9 +236,10 @@ def test_commits_survive_a_start_without_any_disk_that_has_seen_them(job, tmp_pa
         job.mount_disk("server", index)
     job.start_servers()
     job.start_worker()
-    job.wait_for_acknowledgements()
+    acknowledged_attempts = job.list_acknowledged_attempts()
+    assert job.cluster.run_command("status", check=False).returncode == 1
+    assert job.list_acknowledged_attempts() == acknowledged_attempts
     job.kill_clients_and_servers()
-    job.group.write_keys(2)
     job.restart_with_disks(0, 1)
     job.finish_and_check()
 
@@ -232,69 +274,6 @@ def test_returning_disks_without_more_commits_let_the_job_continue(job, tmp_path
     wait_until(has_new_commit, "a new commit", RECOVERY_TIMEOUT_SECONDS)
 
 
-def test_checkpoints_in_a_withdrawn_branch_stay_valid(job):
-    job.kill_clients_and_servers()
-    job.group.write_keys(2)
-    job.group.kill(2)
-    job.cluster.servers.append(None)
-    job.cluster.start_server(3)  # Only the two other logs have its registration.
-    wait_until(lambda: job.cluster.list_job_directories([3]), "server 3 joins")
-    job.restart_without_disks()
-    earlier_checkpoints = job.list_checkpoints(2)
-    job.start_servers((2,))
-    wait_until(lambda: len(job.list_checkpoints(2) - earlier_checkpoints) >= REPLICAS_PER_SERVER,
-               "a checkpoint of each replica")
-    job.kill_clients_and_servers()
-    job.restart_with_disks(0, 1)
-    assert len(job.cluster.wait_for_status()["servers"]) == 4
-    job.finish_and_check()
-    assert all(server.is_running() for server in job.cluster.servers[:3])
-
-
-def test_stale_server_that_syncs_every_shard_does_not_make_the_branch_final(job):
-    def has_every_shard(status):
-        return any(server["name"] == "server-2" and server["state"] == "live"
-                   and server["synced_replica_count"] == SHARD_COUNT
-                   for server in status["servers"])
-
-    job.cluster.servers[1].kill()
-    job.cluster.wait_for_status(has_every_shard)
-    job.kill_clients_and_servers()
-    job.group.write_keys(2)
-    job.group.kill(2)
-    job.start_servers((0, 1))
-    job.start_worker()
-    job.wait_for_acknowledgements()
-    job.restart_without_disks()
-    earlier_checkpoints = job.list_checkpoints(2)
-    job.start_servers((2,))
-    wait_until(lambda: job.list_checkpoints(2) - earlier_checkpoints, "a checkpoint")
-    job.cluster.wait_for_status(has_every_shard)
-    job.kill_clients_and_servers()
-    job.restart_with_disks(0, 1)
-    job.finish_and_check()
-
-
-def test_later_checkpoints_contradict_a_branch_that_lacks_their_server(job, tmp_path):
-    job.kill_clients_and_servers()
-    job.group.write_keys(2)
-    job.group.kill(2)
-    job.restart_servers_and_sync((0, 1, 2))
-    job.add_servers((3,))
-    wait_until(lambda: job.list_checkpoints(3), "a replica on server 3")
-    job.restart_without_disks()
-    later_checkpoints = job.list_checkpoints(3)
-    assert later_checkpoints and not list(tmp_path.glob("server-3/job-*/*.wal"))
-    job.start_servers((3,))
-    wait_until(lambda: job.get_status_field("phase") == "paused", "a pause",
-               RECOVERY_TIMEOUT_SECONDS)
-    assert job.cluster.servers[3].wait_for_exit() == 1
-    assert job.list_checkpoints(3) == later_checkpoints
-    job.restart_with_disks(0, 1)
-    job.start_servers((3,))
-    job.finish_and_check()
-
-
 def test_job_resumes_without_an_exited_server_that_has_no_replica(job):
     job.kill_clients_and_servers()
     job.restart_servers_and_sync((0, 1, 2))
@@ -305,6 +284,7 @@ def test_job_resumes_without_an_exited_server_that_has_no_replica(job):
     job.add_servers((3,))
     wait_until(lambda: job.list_checkpoints(3), "a replica on server 3")
     job.restart_without_disks()
+    job.group.accept_loss(0, 1)
     job.restart_servers_and_sync((0, 1, 2))
     job.start_servers((3,))
     job.cluster.servers[3].wait_for_exit()
@@ -321,86 +301,16 @@ def test_job_resumes_without_an_exited_server_that_has_no_replica(job):
     assert submitter.is_running(), submitter.read_log()
 
 
-def test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log(job, tmp_path):
-    def list_stored_replicas():
-        return {(index, path.name.split("-")[1])
-                for index in range(3) for path in job.list_checkpoints(index)}
-
-    job.kill_clients_and_servers()
-    job.group.write_keys(2)
-    job.group.kill(2)
-    job.restart_without_disks()
-    wal_paths = set(tmp_path.glob("server-?/job-*/*.wal"))
-    job.restart_servers_and_sync((0, 1, 2))
-    stored_replicas = list_stored_replicas()
-    job.add_servers((3, 4))
-    wait_until(lambda: job.list_checkpoints(3) and job.list_checkpoints(4), "moved replicas")
-    for index in range(3):
-        job.drain_server(index)
-    job.restart_servers_and_sync((3, 4))
-    assert stored_replicas <= list_stored_replicas()
-    assert wal_paths and all(path.exists() for path in wal_paths)
-
-    job.start_worker()  # The first commit makes the branch final.
-    wait_until(lambda: not any(path.exists() for path in wal_paths)
-               and not list_stored_replicas(), "their removal")
-
-
-def test_drain_in_a_provisional_branch_completes_with_the_first_commit(job):
-    job.kill_clients_and_servers()
-    job.group.write_keys(2)
-    job.group.kill(2)
-    job.restart_without_disks()
-    job.restart_servers_and_sync((0, 1, 2))
-    assert not job.drain_server(0)
-    assert job.get_server_status(0)["state"] == "draining"
-    job.start_worker()
-    job.cluster.wait_for_status(lambda status: status["worker_count"] == 1)
-    assert job.drain_server(0)
-    assert job.get_server_status(0)["state"] == "drained"
-
-
-def test_job_continues_when_disks_return_after_drains(job, tmp_path):
-    job.kill_clients_and_servers()
-    job.group.write_keys(2)
-    job.group.kill(2)
-    log_index = job.cluster.wait_for_status()["log_index"]
-    job.start_servers((0,))  # Its registration lengthens the log of the other two coordinators.
-    job.cluster.wait_for_status(lambda status: status["log_index"] > log_index)
-    job.restart_without_disks()
-    job.start_servers((1, 2))
-    job.add_servers((3, 4))
-    wait_until(lambda: job.list_checkpoints(3) and job.list_checkpoints(4), "moved replicas")
-    required_indexes = [0]
-    for index in (1, 2):
-        if not job.drain_server(index):
-            required_indexes.append(index)
-        job.cluster.servers[index].kill()
-    job.restart_with_disks(0, 1)
-    for index in (3, 4):
-        job.cluster.servers[index].kill()
-    job.start_servers((3, 4))
-    shutil.rmtree(tmp_path / "server-0")  # The synced branch stays, and lacks its registration.
-    job.start_servers(required_indexes)
-    acknowledged_count = len(job.list_acknowledged_attempts())
-    job.start_worker()
-    wait_until(lambda: len(job.list_acknowledged_attempts()) > acknowledged_count + 12,
-               "commits without the drained servers", RECOVERY_TIMEOUT_SECONDS)
-
-
-def test_recover_succeeds_although_it_withdraws_a_branch(job):
+def test_recover_loses_nothing_once_one_disk_has_returned(job):
     job.restart_from_stale_log()
-    job.group.write_keys(2)
     job.group.kill(0, 1)
     job.mount_disk("coordinator", 0)
     job.group.start(0)
     job.group.wait_for_log_line(0, "all coordinators are required")
-    command = job.cluster.start_command("recover", "--lost", job.group.addresses[1])
-    job.group.wait_for_log_line(2, "has returned")
-    job.group.kill(2)
-    time.sleep(1)  # Prolongs the restart beyond the command's poll interval.
-    job.group.start(2)
-    command.wait_for_success()
+    result = job.cluster.run_command("recover", "--lost", job.group.addresses[1])
+    assert "may be lost" not in result.stderr
+    job.group.start(1)
+    job.finish_and_check()
 
 
 def test_returning_disk_of_an_earlier_release_is_compared(job, tmp_path):
@@ -411,41 +321,13 @@ def test_returning_disk_of_an_earlier_release_is_compared(job, tmp_path):
     job.finish_and_check()
 
 
-def test_job_needs_no_server_that_a_provisional_branch_has_drained(job, tmp_path):
-    job.kill_clients_and_servers()
-    job.restart_servers_and_sync((0, 1, 2))
-    job.cluster.wait_for_status(lambda status: all(
-        server["synced_replica_count"] == REPLICAS_PER_SERVER for server in status["servers"]))
-    job.group.write_keys(2)  # That log then has every commit.
-    job.group.kill(2)
-    job.add_servers((3,))
-    wait_until(lambda: job.list_checkpoints(3), "a replica on server 3")
-    job.restart_without_disks()
-    job.restart_servers_and_sync((0, 1, 2))
-    job.add_servers((4, 5))
-    wait_until(lambda: job.list_checkpoints(4) and job.list_checkpoints(5), "moved replicas")
-    for index in (0, 1):
-        if job.cluster.run_command("drain-server", f"server-{index}", check=False).returncode == 0:
-            job.cluster.servers[index].kill()
-            shutil.rmtree(tmp_path / f"server-{index}")
-    job.start_servers((3,))
-    job.cluster.wait_for_status(lambda status: status["phase"] == "paused")
-    job.group.write_keys(2)
-    job.kill_clients_and_servers()
-    job.restart_with_disks(0, 1)
-    job.start_servers(range(6))
-    acknowledged_count = len(job.list_acknowledged_attempts())
-    job.start_worker()
-    wait_until(lambda: len(job.list_acknowledged_attempts()) > acknowledged_count,
-               "a new commit", RECOVERY_TIMEOUT_SECONDS)
-
-
-def test_returning_log_that_is_not_longer_stops_no_member(job):
+def test_returning_disk_stops_no_member_after_recover(job):
     job.kill_clients_and_servers()
     job.group.kill(0)
     job.group.write_keys(2)
     job.group.kill(2)
     job.restart_without_disks()
+    job.group.accept_loss(0, 1)
     etcd_pids = [job.group.get_etcd_pid(index) for index in (1, 2)]
     job.restart_with_disks(0)
     assert [job.group.get_etcd_pid(index) for index in (1, 2)] == etcd_pids
@@ -458,35 +340,19 @@ def test_coordinator_with_more_commits_may_die_during_log_comparison(job):
     job.group.kill(0)
     job.mount_disk("coordinator", 0)
     job.group.start(0)
-    wait_until(lambda: any("stopping this member" in process.read_log()
-                           for process in job.group.processes[1:]), "a stopped member")
+    wait_until(lambda: (job.group.data_directories[0] / "etcd" / "scratch").exists()
+               or "restarting etcd" in job.group.processes[0].read_log(), "its inspection")
     job.group.processes[0].kill()
     job.group.start(0)
     job.group.wait_for_voters()
     job.finish_and_check()
 
 
-def test_repeated_command_does_not_discard_the_job_on_returning_disks(start_spotps, tmp_path):
+@pytest.mark.parametrize("returning_indexes", [(0, 1), (0,)])
+def test_repeated_command_does_not_discard_the_job_on_returning_disks(start_spotps, tmp_path,
+                                                                      returning_indexes):
     job = TracedJob(start_spotps, tmp_path)
-    job.group.kill(2)
-    job.start_worker()
-    job.start_submitter()
-    job.wait_for_acknowledgements()
-    job.restart_without_disks()
-    job.start_servers()
-    submitter = job.start_submitter()
-    wait_until(lambda: not submitter.is_running() or job.get_status_field("phase") == "running",
-               "a new job or a refusal")
-    job.restart_with_disks(0, 1)
-    acknowledged_count = len(job.list_acknowledged_attempts())
-    wait_until(lambda: (job.get_status_field("committed_unit_count") or 0) >= acknowledged_count,
-               f"{acknowledged_count} acknowledged commits", RECOVERY_TIMEOUT_SECONDS)
-
-
-@pytest.mark.parametrize("action", ["mount", "cancel and mount", "resume"])
-def test_new_job_pauses_while_servers_have_a_job_that_the_log_lacks(start_spotps, tmp_path, action):
-    job = TracedJob(start_spotps, tmp_path)
-    job.group.kill(2)
+    job.group.kill(2)  # Its log has no job.
     job.start_worker()
     job.start_submitter()
     job.wait_for_acknowledgements()
@@ -494,14 +360,37 @@ def test_new_job_pauses_while_servers_have_a_job_that_the_log_lacks(start_spotps
     job.start_servers()
     job.start_worker()
     submitter = job.start_submitter()
-    assert submitter.wait_for_exit() == PAUSED_STATUS
-    assert "which the log lacks" in submitter.read_log()
-    assert job.cluster.wait_for_status()["committed_unit_count"] == 0
-    if action == "cancel and mount":
-        job.cluster.run_command("cancel")
+    wait_until(lambda: find_recover_command(submitter.read_log()), "the submitter says why")
     job.kill_clients_and_servers()
-    if action == "resume":
-        job.finish()
+    job.restart_with_disks(*returning_indexes)
+    job.finish_and_check()
+
+
+@pytest.mark.parametrize("action", ["mount", "recover", "recover with TLS"])
+def test_train_waits_beside_two_empty_disks(start_train, action):
+    clock_count = 40
+    arguments = [*make_job_arguments(clock_count, 100), *["--tls"] * action.endswith("TLS")]
+    train = start_train(*arguments)
+    train.wait_for_commits(4)
+    train.wait_until(lambda: all(
+        list(Path(entry["data_directory"]).glob("etcd/member-*/voter"))
+        for entry in train.get_processes("coordinator")), "three voters")
+    directories = [entry["data_directory"] for entry in train.get_processes("coordinator")]
+    train.send_signal(signal.SIGINT)
+    train.wait_for_exit()
+    for directory in directories[:2]:
+        os.rename(directory, f"{directory}.old")
+    train = start_train(*arguments)
+    command = train.wait_until(lambda: find_recover_command(train.read_log()), "train says why")
+    if action == "mount":
+        train.send_signal(signal.SIGINT)
+        train.wait_for_exit()
+        for directory in directories[:2]:
+            shutil.rmtree(directory)
+            os.rename(f"{directory}.old", directory)
+        train = start_train(*arguments)
     else:
-        job.restart_with_disks(0)
-        job.finish_and_check()
+        credentials = train.read_cluster().get("credentials")
+        run_spotps(*(credentials if word == "OPERATOR_CREDENTIALS" else word for word in command))
+    train.wait_for_success()
+    check_job_result(train.output_directory, clock_count)
