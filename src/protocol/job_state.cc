@@ -265,6 +265,7 @@ void JobState::resume_job(const pb::JobResumed& record) {
   pb::JobSpec& spec = *fields_.mutable_spec();
   spec.set_workload(record.spec().workload());
   *spec.mutable_settings() = record.spec().settings();
+  if (record.spec().has_submission()) *spec.mutable_submission() = record.spec().submission();
   spec.set_max_bad_row_count(record.spec().max_bad_row_count());
   if (!needs_conversion(spec) || needs_conversion(record.spec())) return;
   spec.set_format_version(record.spec().format_version());
