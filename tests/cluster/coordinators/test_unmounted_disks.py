@@ -66,6 +66,18 @@ class TracedJob:
         shutil.rmtree(self._directory / f"{role}-{index}")
         os.rename(self._directory / f"{role}-{index}.old", self._directory / f"{role}-{index}")
 
+    def copy_server_disks(self):
+        for index in range(3):
+            directory = self._directory / f"server-{index}"
+            shutil.copytree(directory, f"{directory}.old")
+
+    def swap_server_disks(self):
+        for index in range(3):
+            directory = self._directory / f"server-{index}"
+            os.rename(directory, f"{directory}.swap")
+            os.rename(f"{directory}.old", directory)
+            os.rename(f"{directory}.swap", f"{directory}.old")
+
     def restart_with_disks(self, *indexes):
         self.group.kill(*indexes)
         for index in indexes:
@@ -223,23 +235,22 @@ def test_returning_disks_are_retained_and_do_not_undo_a_cancellation(job, restar
         assert len(list(directory.glob("etcd/retained-member-*"))) == 1
 
 
-def test_commits_survive_a_start_without_any_disk_that_has_seen_them(job, tmp_path):
+def test_commits_survive_a_start_without_any_disk_that_has_seen_them(job):
     job.kill_clients_and_servers()
-    for index in range(3):
-        shutil.copytree(tmp_path / f"server-{index}", tmp_path / f"server-{index}.old")
+    job.copy_server_disks()
     job.group.write_keys(2)  # That log is then as new as the copies.
     job.group.kill(2)
     job.start_servers()
     job.start_worker()
     job.restart_from_stale_log()
-    for index in range(3):
-        job.mount_disk("server", index)
+    job.swap_server_disks()
     job.start_servers()
     job.start_worker()
     acknowledged_attempts = job.list_acknowledged_attempts()
     assert job.cluster.run_command("status", check=False).returncode == 1
     assert job.list_acknowledged_attempts() == acknowledged_attempts
     job.kill_clients_and_servers()
+    job.swap_server_disks()
     job.restart_with_disks(0, 1)
     job.finish_and_check()
 
@@ -279,18 +290,23 @@ def test_job_resumes_without_an_exited_server_that_has_no_replica(job):
     job.restart_servers_and_sync((0, 1, 2))
     job.cluster.wait_for_status(lambda status: all(
         server["synced_replica_count"] == REPLICAS_PER_SERVER for server in status["servers"]))
-    job.group.write_keys(2)  # That log then has every commit.
+    job.kill_clients_and_servers()
+    job.copy_server_disks()
+    job.group.write_keys(2)  # That log is then as new as the copies.
     job.group.kill(2)
+    job.start_servers()
     job.add_servers((3,))
     wait_until(lambda: job.list_checkpoints(3), "a replica on server 3")
-    job.restart_without_disks()
+    job.start_worker()
+    job.restart_from_stale_log()
+    job.swap_server_disks()
     job.group.accept_loss(0, 1)
     job.restart_servers_and_sync((0, 1, 2))
     job.start_servers((3,))
-    job.cluster.servers[3].wait_for_exit()
+    assert job.cluster.servers[3].wait_for_exit() == 1
     job.cluster.wait_for_status(lambda status: status["phase"] == "paused"
                                 and status["under_replicated_shard_count"] == 0)
-    submitter = job.start_submitter()  # Server 3 may as well have later commits.
+    submitter = job.start_submitter()
     assert submitter.wait_for_exit() == PAUSED_STATUS
     assert "resuming discards their later commits" in submitter.read_log()
     acknowledged_count = len(job.list_acknowledged_attempts())
@@ -372,10 +388,12 @@ def test_train_waits_beside_two_empty_disks(start_train, action):
     arguments = [*make_job_arguments(clock_count, 100), *["--tls"] * action.endswith("TLS")]
     train = start_train(*arguments)
     train.wait_for_commits(4)
-    train.wait_until(lambda: all(
-        list(Path(entry["data_directory"]).glob("etcd/member-*/voter"))
-        for entry in train.get_processes("coordinator")), "three voters")
-    directories = [entry["data_directory"] for entry in train.get_processes("coordinator")]
+    pause_processes([entry["pid"] for entry in train.get_processes("worker")])
+    directories = [Path(entry["data_directory"]) for entry in train.get_processes("etcd")]
+    train.wait_until(lambda: all(list(directory.glob("member-*/voter"))
+                                 for directory in directories), "three voters")
+    # The third log then has every batch that a server's files name.
+    train.wait_for_status(lambda status: status["worker_count"] == 0)
     train.send_signal(signal.SIGINT)
     train.wait_for_exit()
     for directory in directories[:2]:
