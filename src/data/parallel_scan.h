@@ -49,9 +49,10 @@ template <typename Output>
 Result<RowCounts> scan_rows(const pb::Manifest& manifest,
                             absl::FunctionRef<void(const ExampleBatch&, Output&)> accumulate,
                             absl::FunctionRef<Status(Output&)> consume,
-                            int thread_count = base::get_cpu_count()) {
+                            int thread_count = base::get_cpu_count(), ReaderOptions options = {}) {
   return scan_chunks(
-      manifest, thread_count, [&](ChunkReader read_chunk) -> Result<base::Completion> {
+      manifest, thread_count,
+      [&](ChunkReader read_chunk) -> Result<base::Completion> {
         Output output{};
         RETURN_IF_ERROR(read_chunk([&](const ExampleBatch& batch) {
           accumulate(batch, output);
@@ -59,7 +60,8 @@ Result<RowCounts> scan_rows(const pb::Manifest& manifest,
         }));
         return base::Completion(
             [consume, output = std::move(output)]() mutable { return consume(output); });
-      });
+      },
+      options);
 }
 
 }  // namespace spotps::data

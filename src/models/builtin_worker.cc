@@ -12,20 +12,14 @@
 namespace spotps::models {
 namespace {
 
-Status compute_and_push(UnitTrainer& trainer, const EncodedRun& examples, Unit& unit,
-                        size_t thread_count) {
-  const Result<double> loss_sum = trainer.update_unit(examples, unit, thread_count);
+Status compute_and_push(UnitTrainer& trainer, Unit& unit, const WorkerCores& cores) {
+  const Result<UnitMetrics> metrics = trainer.update_unit(unit, cores);
   // The model has diverged, which no retry changes.
-  if (loss_sum.status().code() == ErrorCode::kFailedPrecondition) {
-    unit.fail(loss_sum.status().message(), /*is_permanent=*/true);
+  if (metrics.status().code() == ErrorCode::kFailedPrecondition) {
+    unit.fail(metrics.status().message(), /*is_permanent=*/true);
   }
-  RETURN_IF_ERROR(loss_sum.status());
-  RETURN_IF_ERROR(unit.set_metrics({.example_count = examples.get_row_count(),
-                                    .loss_sum = *loss_sum,
-                                    .label_sum = examples.label_sum,
-                                    .bad_row_count = examples.bad_row_count,
-                                    .zero_weight_example_count = examples.zero_weight_row_count,
-                                    .zero_weight_label_sum = examples.zero_weight_label_sum}));
+  RETURN_IF_ERROR(metrics.status());
+  RETURN_IF_ERROR(unit.set_metrics(*metrics));
   return unit.start_push().status();
 }
 
@@ -49,15 +43,11 @@ class AttemptThreads {
   Status run_attempts() {
     ASSIGN_OR_RETURN(const std::unique_ptr<UnitTrainer> trainer,
                      get_model(workload_.model().kind()).make_trainer(spec_, workload_));
-    const EncodedRun no_examples;
     bool is_first_wait = true;
     while (std::optional<Unit> unit = wait_for_unit(std::exchange(is_first_wait, false))) {
-      const auto examples = std::static_pointer_cast<const EncodedRun>(unit->get_prepared_run());
       // The rows in flight are limited, so idle cores can only shorten an attempt.
-      const size_t thread_count = max_thread_count_ / ++attempt_count_;
-      end_failed_attempt(
-          compute_and_push(*trainer, examples ? *examples : no_examples, *unit, thread_count),
-          *unit);
+      const WorkerCores cores = {max_thread_count_, ++attempt_count_, core_mutex_};
+      end_failed_attempt(compute_and_push(*trainer, *unit, cores), *unit);
       --attempt_count_;
     }
     return {};
@@ -85,6 +75,7 @@ class AttemptThreads {
   const pb::JobSpec& spec_;
   const pb::Workload& workload_;
   const uint32_t max_thread_count_;
+  std::mutex core_mutex_;
   std::mutex mutex_;
   uint32_t thread_count_ = 1;
   std::atomic<uint32_t> idle_thread_count_ = 1;

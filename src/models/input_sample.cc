@@ -28,7 +28,8 @@ PositionRange locate_probe(PositionRange range, size_t probe, size_t probe_count
 }  // namespace
 
 Status read_probes(const pb::Manifest& manifest, size_t probe_count, size_t rows_per_probe,
-                   absl::FunctionRef<void(const data::ExampleBatch&)> consume) {
+                   absl::FunctionRef<void(const data::ExampleBatch&)> consume,
+                   data::ReaderOptions options) {
   const uint64_t max_length = data::estimate_position_count(
       manifest, std::clamp<double>(kMaxFeaturesPerProbe / (manifest.mean_feature_count() + 1), 2,
                                    rows_per_probe));
@@ -42,7 +43,7 @@ Status read_probes(const pb::Manifest& manifest, size_t probe_count, size_t rows
       if (range.begin < range.end) probes.push_back(range);
     }
   }
-  return data::scan_sorted_ranges(manifest, probes, {},
+  return data::scan_sorted_ranges(manifest, probes, {.reader = options},
                                   [&](size_t, const data::StoredBatch& batch) {
                                     consume(batch.get_batch());
                                     return Status();

@@ -3,14 +3,37 @@
 #include <algorithm>
 #include <cmath>
 
+#include "models/custom/examples_builder.h"
+#include "models/predictor.h"
 #include "models/training/integer_trainer.h"
 #include "models/training/weight_trainer.h"
+#include "models/unit_reader.h"
 
 namespace spotps::models {
 namespace {
 
+class WeightScorer final : public Scorer {
+ public:
+  explicit WeightScorer(pb::ModelSettings settings) : settings_(std::move(settings)) {}
+
+  void predict(const data::ExampleBatch& batch, std::span<const uint64_t> row_ids,
+               RowLookup look_up_rows, std::vector<float>& predictions) const override {
+    data::ExampleBatch indexed_batch = batch;
+    indexed_batch.keys = row_ids;
+    Predictor(settings_).predict(indexed_batch, look_up_rows, predictions);
+  }
+
+ private:
+  pb::ModelSettings settings_;
+};
+
 class CustomModel final : public Model {
  public:
+  bool uses_fields() const override { return true; }
+  std::unique_ptr<RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
+                                               const pb::Workload& workload) const override {
+    return std::make_unique<ExamplesBuilder>(workload.model().field_count());
+  }
   Result<std::unique_ptr<UnitTrainer>> make_trainer(
       const pb::JobSpec& spec, const pb::Workload& /*workload*/) const override {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -37,6 +60,21 @@ class PredictiveModel : public Model {
   }
   bool is_predictive() const override { return true; }
   bool has_factors() const override { return has_factors_; }
+
+  Status check_tables(const pb::ModelMetadata& metadata) const override {
+    const uint64_t dimension = uint64_t{1} + metadata.model_settings().factor_count();
+    if (metadata.tables_size() == 1 && metadata.tables(0).spec().value_type() == pb::FLOAT32 &&
+        metadata.tables(0).spec().dimension() == dimension) {
+      return {};
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "model.json is inconsistent: expected one float32 table of dimension {}",
+                      dimension);
+  }
+  std::unique_ptr<Scorer> make_scorer(const pb::ModelSettings& settings,
+                                      std::span<const float> /*dense_rows*/) const override {
+    return std::make_unique<WeightScorer>(settings);
+  }
 
  private:
   bool has_factors_;
@@ -65,6 +103,22 @@ class RatingModel final : public PredictiveModel {
 };
 
 }  // namespace
+
+std::unique_ptr<RunBuilder> Model::make_run_builder(const pb::JobSpec& spec,
+                                                    const pb::Workload& workload) const {
+  return make_builtin_run_builder(spec, workload);
+}
+
+Status Model::check_tables(const pb::ModelMetadata& metadata) const {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a model of type {} makes no predictions; expected lr, fm or mf",
+                    metadata.model());
+}
+
+std::unique_ptr<Scorer> Model::make_scorer(const pb::ModelSettings& /*settings*/,
+                                           std::span<const float> /*dense_rows*/) const {
+  return nullptr;
+}
 
 const Model& get_model(pb::ModelKind kind) {
   static const CustomModel kCustom;

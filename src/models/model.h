@@ -2,35 +2,54 @@
 
 #include <memory>
 
+#include "models/run_builder.h"
+#include "models/scorer.h"
+#include "models/store/model.pb.h"
 #include "models/training/encoded_run.h"
+#include "models/unit_trainer.h"
 #include "protocol/job.pb.h"
-#include "spotps/unit.h"
 
 namespace spotps::models {
-
-// What a built-in worker computes in each attempt. Not thread-safe.
-class UnitTrainer {
- public:
-  virtual ~UnitTrainer() = default;
-
-  // Pulls the keys of examples, adds the updates to unit and returns its loss sum. examples is
-  // empty in a job without input, and a later attempt may use it again. Uses at most
-  // thread_count threads.
-  virtual Result<double> update_unit(const EncodedRun& examples, Unit& unit,
-                                     size_t thread_count) = 0;
-};
 
 // Everything that depends on a job's pb::ModelKind. Immutable.
 class Model {
  public:
   virtual ~Model() = default;
 
+  // Whether readers must supply ExampleBatch::fields.
+  virtual bool uses_fields() const { return false; }
+  data::ReaderOptions get_reader_options() const { return {.includes_fields = uses_fields()}; }
+
+  // workload must outlive the results of these two.
+  virtual std::unique_ptr<RunBuilder> make_run_builder(const pb::JobSpec& spec,
+                                                       const pb::Workload& workload) const;
   virtual Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& spec,
                                                             const pb::Workload& workload) const = 0;
 
-  // Whether table 0 has a weight for each feature, from which Predictor computes a score.
+  // Whether kModelTable has a row for each feature, and the model has a Scorer.
   virtual bool is_predictive() const { return false; }
   virtual bool has_factors() const { return false; }
+  // Whether the model has dense layers, in kDenseTable.
+  virtual bool has_network() const { return false; }
+
+  // Returns the dimension of a built-in model's kModelTable.
+  virtual uint32_t get_row_dimension(const pb::ModelSettings& settings) const {
+    return 1 + settings.factor_count();
+  }
+  // kDenseTable has the keys from 0 to this count minus 1.
+  virtual size_t count_dense_rows(const pb::ModelSettings& /*settings*/) const { return 0; }
+
+  // Returns kInvalidArgument unless the model is predictive, and its tables fit its settings.
+  virtual Status check_tables(const pb::ModelMetadata& metadata) const;
+  // Returns kInvalidArgument if the input lacks something that the model needs of each feature.
+  virtual Status check_input(const pb::ModelSettings& /*settings*/,
+                             const pb::Manifest& /*manifest*/) const {
+    return {};
+  }
+  // dense_rows has the values of kDenseTable, in key order. Null unless is_predictive.
+  virtual std::unique_ptr<Scorer> make_scorer(const pb::ModelSettings& settings,
+                                              std::span<const float> dense_rows) const;
+
   // Real labels are fitted with squared loss, in shuffled epochs; binary ones with log-loss.
   virtual bool has_real_labels() const { return false; }
   pb::LabelType get_label_type() const {

@@ -1,25 +1,18 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include "data/example_batch.h"
+#include "models/scorer.h"
 #include "models/workload.h"
 #include "protocol/job.pb.h"
 
 namespace spotps::models {
 
-// Stores the values of keys[i] in table 0 at values[i * dimension]; zeros for an absent key. Keys
-// may repeat.
-using RowLookup = absl::FunctionRef<void(std::span<const uint64_t> keys, std::span<float> values)>;
-
 // Scores examples with a trained lr, fm or mf model. Not thread-safe; cheap to construct.
 class Predictor {
  public:
-  // Requires a predictive model.
   explicit Predictor(const pb::ModelSettings& model);
 
   // Appends one prediction for each row: a probability for lr and fm, a label for mf.

@@ -7,7 +7,7 @@ namespace {
 
 // Bounds the memory of an attempt, and keeps its requests below kMaxRequestBytes.
 constexpr size_t kMaxRunValueCount = 40 << 20;
-constexpr size_t kValuesPerKey = 5;  // Without factors.
+constexpr size_t kValuesPerKey = 4;  // Besides those of its row.
 
 class BuiltinRunBuilder final : public RunBuilder {
  public:
@@ -41,7 +41,7 @@ class BuiltinRunBuilder final : public RunBuilder {
 }  // namespace
 
 uint64_t get_max_run_key_count(const pb::ModelSettings& model) {
-  return kMaxRunValueCount / (kValuesPerKey + model.factor_count());
+  return kMaxRunValueCount / (kValuesPerKey + get_model(model.kind()).get_row_dimension(model));
 }
 
 std::unique_ptr<RunBuilder> make_builtin_run_builder(const pb::JobSpec& spec,

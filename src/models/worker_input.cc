@@ -1,8 +1,7 @@
 #include "models/worker_input.h"
 
-#include "models/custom/examples_builder.h"
 #include "models/input_pipeline.h"
-#include "models/unit_reader.h"
+#include "models/model.h"
 #include "models/workload.h"
 
 namespace spotps::models {
@@ -20,8 +19,7 @@ protocol::UnitRange convert_range(UnitRange units) {
 }
 
 std::vector<UnitInput> list_inputs(const JobInfo& job, const pb::Workload& workload) {
-  const data::ReaderOptions options = {.includes_fields =
-                                           workload.model().kind() == pb::MODEL_CUSTOM};
+  const data::ReaderOptions options = get_model(workload.model().kind()).get_reader_options();
   std::vector<UnitInput> inputs;
   inputs.emplace_back(workload.manifest(), workload.layout(), 0, options);
   if (job.validation_clock_count == 0) return inputs;
@@ -83,12 +81,9 @@ class WorkerInput {
                                .thread_count = std::max(worker_options.core_count, 1U),
                                .memory_byte_count = worker_options.input_memory_bytes};
     options.make_builder = [this]() -> std::unique_ptr<RunBuilder> {
-      if (workload_.model().kind() == pb::MODEL_CUSTOM) {
-        return std::make_unique<ExamplesBuilder>(workload_.model().field_count());
-      }
       pb::JobSpec spec;
       SPOTPS_CHECK(spec.ParseFromString(runtime_->get_layout().info.serialized_spec));
-      return make_builtin_run_builder(spec, workload_);
+      return get_model(workload_.model().kind()).make_run_builder(spec, workload_);
     };
     options.on_ready = [this](UnitRange units, std::shared_ptr<void> examples) {
       runtime_->add_ready_run(convert_range(units), std::move(examples));

@@ -12,8 +12,9 @@ namespace spotps::models {
 // The key of the intercept in the table of lr, fm and mf. Its factors are unused.
 constexpr uint64_t kInterceptKey = std::numeric_limits<uint64_t>::max();
 
-// The index of a built-in model's only table.
+// The indexes of a built-in model's tables: the features' rows, and any dense layers.
 constexpr uint32_t kModelTable = 0;
+constexpr uint32_t kDenseTable = 1;
 
 constexpr uint32_t kMaxFactorCount = 256;
 

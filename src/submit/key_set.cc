@@ -90,6 +90,15 @@ std::vector<uint64_t> KeySet::find_indexes(std::span<const uint64_t> keys) const
   return indexes;
 }
 
+std::vector<uint64_t> KeySet::list_keys() const {
+  std::vector<uint64_t> keys;
+  keys.reserve(key_count_);
+  for (const Bucket& bucket : std::span(buckets_, hashes_.size() * shard_bucket_count_)) {
+    keys.insert(keys.end(), bucket.keys.begin(), bucket.keys.begin() + bucket.key_count);
+  }
+  return keys;
+}
+
 KeyCollector::KeyCollector(uint32_t shard_count)
     : frequent_keys_(size_t{1} << kFrequentKeyBitCount), shards_(shard_count) {
   shards_[protocol::get_shard(models::kInterceptKey, shard_count)].keys.insert(

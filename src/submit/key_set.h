@@ -26,6 +26,9 @@ class KeySet {
   // Returns the number of each key, or get_key_count() for one that is absent.
   std::vector<uint64_t> find_indexes(std::span<const uint64_t> keys) const;
 
+  // Returns the keys in the order of their numbers.
+  std::vector<uint64_t> list_keys() const;
+
  private:
   // One cache line. A key that finds it full goes to the next.
   struct Bucket {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "data/example_batch.h"
+#include "models/scorer.h"
 #include "models/workload.pb.h"
 #include "submit/key_set.h"
 #include "submit/run_job.h"
@@ -8,10 +8,10 @@
 // Reads the values that some rows need from a predictive model, without indexing all of it.
 namespace spotps::submit {
 
-// A model's values for each index of a KeySet. They start as zeros.
+// A model's rows for each index of a KeySet, which start as zeros, and its dense layers.
 class ModelSubset {
  public:
-  ModelSubset(const KeySet& keys, uint32_t dimension);
+  ModelSubset(const KeySet& keys, const pb::ModelSettings& settings);
 
   size_t get_value_bytes() const { return value_bytes_; }
 
@@ -19,15 +19,20 @@ class ModelSubset {
   // different indexes may run concurrently.
   void set_values(std::span<const uint64_t> indexes, const std::byte* values, size_t stride);
 
+  // Takes the values of kDenseTable in key order, if the model has it. Required for predictions.
+  void set_dense_rows(std::span<const float> dense_rows);
+
   // Appends one prediction for each row. The keys of batch are results of KeySet::find_indexes.
-  void predict_batch(const pb::ModelSettings& settings, const data::ExampleBatch& batch,
-                     std::vector<float>& predictions) const;
+  void predict_batch(const data::ExampleBatch& batch, std::vector<float>& predictions) const;
 
  private:
+  pb::ModelSettings settings_;
   uint64_t key_count_;
   uint64_t intercept_index_;
   size_t value_bytes_;  // For each key.
   base::AlignedBuffer values_;
+  std::vector<uint64_t> keys_;  // By index. Empty unless the scorer needs them.
+  std::unique_ptr<const models::Scorer> scorer_;
 };
 
 enum class ModelVersion {

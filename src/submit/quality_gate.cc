@@ -246,7 +246,9 @@ class QualityGate {
       batches.emplace_back(batch);
       collector.add_keys(batch.keys);
     };
-    RETURN_IF_ERROR(models::read_probes(manifest, probe_count, size.rows_per_probe, store_batch));
+    RETURN_IF_ERROR(
+        models::read_probes(manifest, probe_count, size.rows_per_probe, store_batch,
+                            models::get_model(workload_.model().kind()).get_reader_options()));
     const KeySet keys = std::move(collector).build_set();
     ASSIGN_OR_RETURN(const ModelSubset model,
                      fetch_model_subset(options_, job_, ModelVersion::kSealed, keys));
@@ -260,7 +262,7 @@ class QualityGate {
       const std::vector<uint64_t> indexes = keys.find_indexes(batch.keys);
       batch.keys = indexes;
       predictions.clear();
-      model.predict_batch(workload_.model(), batch, predictions);
+      model.predict_batch(batch, predictions);
       for (size_t row = 0; row < batch.get_row_count(); ++row) {
         const float label = batch.labels[row];
         const double factor = has_clicks ? totals.get_label_weight(label, click_share) : 1;
@@ -324,7 +326,9 @@ Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobReply&
 }
 
 Status validate_quality_limits(const QualityLimits& limits, const pb::JobSpec& spec) {
-  if (!limits.max_calibration_error || spec.model() == "lr" || spec.model() == "fm") return {};
+  if (!limits.max_calibration_error || spec.model() == "lr" || spec.model() == "fm" ||
+      spec.model() == "dcn")
+    return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "--max-calibration-error requires --model lr or fm, not {}", spec.model());
 }

@@ -124,9 +124,8 @@ Result<QualityMetrics> validate_model(const RunOptions& options, const pb::Model
   const auto score_batch = [&](data::ExampleBatch batch, const std::vector<uint64_t>& indexes,
                                ScoredChunk& chunk) {
     batch.keys = indexes;
-    model.predict_batch(settings, batch, chunk.predictions);
-    if (input.initial_model)
-      input.initial_model->predict_batch(settings, batch, chunk.initial_predictions);
+    model.predict_batch(batch, chunk.predictions);
+    if (input.initial_model) input.initial_model->predict_batch(batch, chunk.initial_predictions);
     chunk.labels.insert(chunk.labels.end(), batch.labels.begin(), batch.labels.end());
     for (size_t row = 0; row < batch.get_row_count(); ++row) {
       chunk.weights.push_back(batch.get_weight(row));
@@ -160,11 +159,13 @@ Result<QualityMetrics> validate_model(const RunOptions& options, const pb::Model
     }
     return base::Completion([&, chunk = std::move(chunk)]() mutable { return add_chunk(chunk); });
   };
-  RETURN_IF_ERROR(
-      input.chunks.empty()
-          ? data::scan_rows<ScoredChunk>(input.manifest, index_and_score_batch, add_chunk).status()
-          : base::run_ordered_tasks(input.chunks.size(), base::get_cpu_count(),
-                                    score_retained_chunk));
+  RETURN_IF_ERROR(input.chunks.empty()
+                      ? data::scan_rows<ScoredChunk>(input.manifest, index_and_score_batch,
+                                                     add_chunk, base::get_cpu_count(),
+                                                     input.reader_options)
+                            .status()
+                      : base::run_ordered_tasks(input.chunks.size(), base::get_cpu_count(),
+                                                score_retained_chunk));
   if (!metrics.has_weight()) return make_error(ErrorCode::kInvalidArgument, "no usable rows");
   return metrics;
 }

@@ -79,21 +79,22 @@ Result<std::optional<pb::Manifest>> read_dropped_features(const RunOptions& opti
   return std::optional<pb::Manifest>();
 }
 
-Status add_initial_predictions(const RunOptions& options, const pb::ModelSettings& settings,
-                               const pb::Manifest& manifest, const ModelSubset& model,
-                               ValidationInput& input) {
+Status add_initial_predictions(const RunOptions& options, const pb::Manifest& manifest,
+                               const ModelSubset& model, ValidationInput& input) {
   using Chunk = std::vector<float>;
   const auto score_batch = [&](data::ExampleBatch batch, Chunk& chunk) {
     const std::vector<uint64_t> indexes = input.keys.find_indexes(batch.keys);
     batch.keys = indexes;
-    model.predict_batch(settings, batch, chunk);
+    model.predict_batch(batch, chunk);
     chunk.insert(chunk.end(), batch.bad_row_count, NAN);
   };
   const auto add_chunk = [&](Chunk& chunk) {
     input.initial_predictions.insert(input.initial_predictions.end(), chunk.begin(), chunk.end());
     return options.check_interrupt();
   };
-  return data::scan_rows<Chunk>(manifest, score_batch, add_chunk).status();
+  return data::scan_rows<Chunk>(manifest, score_batch, add_chunk, base::get_cpu_count(),
+                                input.reader_options)
+      .status();
 }
 
 // Reading and indexing the rows take most of a validation's time, and need no trained value.
@@ -101,7 +102,10 @@ Status retain_rows(const RunOptions& options, ValidationInput& input) {
   constexpr uint64_t kFreeMemoryDivisor = 8;
   const uint64_t max_byte_count = base::measure_free_memory() / kFreeMemoryDivisor;
   const pb::Manifest& manifest = input.manifest;
-  const double word_count = manifest.mean_feature_count() * (manifest.has_values() ? 2 : 1) + 3;
+  const double word_count =
+      manifest.mean_feature_count() *
+          (1 + int{manifest.has_values()} + int{input.reader_options.includes_fields}) +
+      3;
   if (manifest.estimated_row_count() * word_count * sizeof(uint32_t) > max_byte_count ||
       input.keys.get_key_count() > UINT32_MAX) {
     return {};
@@ -115,7 +119,9 @@ Status retain_rows(const RunOptions& options, ValidationInput& input) {
     input.chunks.push_back(std::move(chunk));
     return options.check_interrupt();
   };
-  return data::scan_rows<Chunk>(manifest, add_batch, add_chunk).status();
+  return data::scan_rows<Chunk>(manifest, add_batch, add_chunk, base::get_cpu_count(),
+                                input.reader_options)
+      .status();
 }
 
 // Also sets input.keys.
@@ -127,10 +133,7 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
                    read_dropped_features(options, input, collector));
   input.keys = std::move(collector).build_set();
   ASSIGN_OR_RETURN(ModelSubset model, get_initial_values(input));
-  if (manifest) {
-    ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
-    RETURN_IF_ERROR(add_initial_predictions(options, workload.model(), *manifest, model, input));
-  }
+  if (manifest) RETURN_IF_ERROR(add_initial_predictions(options, *manifest, model, input));
   input.initial_model = std::move(model);
   return {};
 }
@@ -146,6 +149,10 @@ Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec&
   }
   ValidationInput input = {.manifest = std::move(rows->manifest),
                            .source_status = rows->source_status};
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  const models::Model& model = models::get_model(workload.model().kind());
+  RETURN_IF_ERROR(name_option("--validation", model.check_input(workload.model(), input.manifest)));
+  input.reader_options = model.get_reader_options();
   KeyCollector collector(spec.shard_count());
   RETURN_IF_ERROR(name_option("--validation", collect_keys(options, input.manifest, collector)));
   if (!compares_with_initial_model(options, spec)) {

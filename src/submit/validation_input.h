@@ -17,7 +17,8 @@ struct IndexedBatch {
 // What the validation of a predictive model needs, besides the trained values.
 struct ValidationInput {
   pb::Manifest manifest;
-  Status source_status;  // See ValidationRows.
+  Status source_status;                // See ValidationRows.
+  data::ReaderOptions reader_options;  // What the model needs of manifest.
   KeySet keys;
   // All rows, with indexes into keys. If it is empty, the validation reads them again.
   std::vector<std::vector<IndexedBatch>> chunks;

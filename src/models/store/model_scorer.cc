@@ -2,6 +2,7 @@
 
 #include <array>
 #include <charconv>
+#include <numeric>
 
 #include "data/parallel_scan.h"
 #include "models/model.h"
@@ -9,23 +10,24 @@
 namespace spotps::models {
 
 Status check_predictive(const pb::ModelMetadata& metadata) {
-  if (!get_model(metadata.model_settings().kind()).is_predictive()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a model of type {} makes no predictions; expected lr, fm or mf",
-                      metadata.model());
-  }
-  const uint64_t dimension = uint64_t{1} + metadata.model_settings().factor_count();
-  if (metadata.tables_size() == 1 && metadata.tables(0).spec().value_type() == pb::FLOAT32 &&
-      metadata.tables(0).spec().dimension() == dimension) {
-    return {};
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "model.json is inconsistent: expected one float32 table of dimension {}",
-                    dimension);
+  return get_model(metadata.model_settings().kind()).check_tables(metadata);
+}
+
+std::vector<float> read_dense_rows(const StoredModel& model) {
+  const pb::ModelMetadata& metadata = model.get_metadata();
+  const pb::ModelSettings& settings = metadata.model_settings();
+  std::vector<uint64_t> keys(get_model(settings.kind()).count_dense_rows(settings));
+  if (keys.empty()) return {};
+  std::iota(keys.begin(), keys.end(), 0);
+  std::vector<float> values(keys.size() * metadata.tables(kDenseTable).spec().dimension());
+  TableIndex(model, kDenseTable).read_values(keys, values);
+  return values;
 }
 
 ModelScorer::ModelScorer(const StoredModel& model)
-    : settings_(model.get_metadata().model_settings()), index_(model, 0) {}
+    : settings_(model.get_metadata().model_settings()),
+      index_(model, kModelTable),
+      scorer_(get_model(settings_.kind()).make_scorer(settings_, read_dense_rows(model))) {}
 
 bool ModelScorer::has_key(uint64_t key) const {
   const std::byte* record = nullptr;
@@ -40,7 +42,7 @@ pb::WeightDetection ModelScorer::make_weight_detection() const {
   if (detection.label_type() != pb::LABEL_BINARY) return detection;
   // The label -1 is the intercept's key.
   detection.add_absent_indexes(UINT64_MAX);
-  std::vector<float> values(1 + settings_.factor_count());
+  std::vector<float> values(get_model(settings_.kind()).get_row_dimension(settings_));
   for (const uint64_t key : {0, 1}) {
     index_.read_values({&key, 1}, values);
     if (std::ranges::count(values, 0) == std::ssize(values)) detection.add_absent_indexes(key);
@@ -48,12 +50,16 @@ pb::WeightDetection ModelScorer::make_weight_detection() const {
   return detection;
 }
 
+bool ModelScorer::uses_fields() const { return get_model(settings_.kind()).uses_fields(); }
+
 void ModelScorer::predict_batch(const data::ExampleBatch& batch,
                                 std::vector<float>& predictions) const {
-  Predictor(settings_).predict(batch, *this, predictions);
+  scorer_->predict(batch, batch.keys, *this, predictions);
 }
 
 Status ModelScorer::write_predictions(const pb::Manifest& manifest, TextSink sink) const {
+  const Model& model = get_model(settings_.kind());
+  RETURN_IF_ERROR(model.check_input(settings_, manifest));
   const auto append_lines = [this](const data::ExampleBatch& batch, std::string& text) {
     std::vector<float> predictions;
     predict_batch(batch, predictions);
@@ -64,8 +70,9 @@ Status ModelScorer::write_predictions(const pb::Manifest& manifest, TextSink sin
     }
     for (uint32_t index = 0; index < batch.bad_row_count; ++index) text += "nan\n";
   };
-  return data::scan_rows<std::string>(manifest, append_lines,
-                                      [&](std::string& text) { return sink(text); })
+  return data::scan_rows<std::string>(
+             manifest, append_lines, [&](std::string& text) { return sink(text); },
+             base::get_cpu_count(), model.get_reader_options())
       .status();
 }
 

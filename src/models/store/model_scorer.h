@@ -1,16 +1,20 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "data/manifest.pb.h"
-#include "models/predictor.h"
+#include "models/scorer.h"
 #include "models/store/table_index.h"
 #include "models/store/tsv_export.h"
 
 namespace spotps::models {
 
-// Returns kInvalidArgument unless the model is lr, fm or mf, with the table that its settings need.
+// Returns kInvalidArgument unless the model is predictive, with the tables that its settings need.
 Status check_predictive(const pb::ModelMetadata& metadata);
+
+// Returns the values of kDenseTable in key order, if the model has it. Requires check_predictive.
+std::vector<float> read_dense_rows(const StoredModel& model);
 
 // Scores rows with a stored model. Thread-safe.
 class ModelScorer {
@@ -27,6 +31,8 @@ class ModelScorer {
 
   pb::WeightDetection make_weight_detection() const;
 
+  bool uses_fields() const;
+
   // Appends one prediction for each row.
   void predict_batch(const data::ExampleBatch& batch, std::vector<float>& predictions) const;
 
@@ -36,6 +42,7 @@ class ModelScorer {
  private:
   pb::ModelSettings settings_;
   TableIndex index_;
+  std::unique_ptr<const Scorer> scorer_;
 };
 
 }  // namespace spotps::models

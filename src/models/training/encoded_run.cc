@@ -44,6 +44,15 @@ size_t EncodedRun::get_byte_count() const {
   return byte_count;
 }
 
+UnitMetrics EncodedRun::make_metrics(double loss_sum) const {
+  return {.example_count = get_row_count(),
+          .loss_sum = loss_sum,
+          .label_sum = label_sum,
+          .bad_row_count = bad_row_count,
+          .zero_weight_example_count = zero_weight_row_count,
+          .zero_weight_label_sum = zero_weight_label_sum};
+}
+
 RunCollector::RunCollector(const pb::JobSpec& spec, const pb::Workload& workload)
     : training_(workload.training()),
       is_predictive_(get_model(workload.model().kind()).is_predictive()),

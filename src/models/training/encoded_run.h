@@ -7,6 +7,7 @@
 #include "models/training/run_indexer.h"
 #include "models/training/unit_examples.h"
 #include "protocol/job.pb.h"
+#include "spotps/unit.h"
 
 namespace spotps::models {
 
@@ -22,6 +23,8 @@ struct EncodedRun : IndexedRun {
 
   // Returns the memory that the arrays use.
   size_t get_byte_count() const;
+
+  UnitMetrics make_metrics(double loss_sum) const;
 };
 
 // Builds EncodedRuns from batches. Not thread-safe; reuses its memory, which takes up to 16 bytes

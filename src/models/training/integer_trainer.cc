@@ -13,8 +13,7 @@ class FormulaTrainer final : public UnitTrainer {
  public:
   explicit FormulaTrainer(const pb::IntegerFormula& formula) : formula_(formula) {}
 
-  Result<double> update_unit(const EncodedRun& /*examples*/, Unit& unit,
-                             size_t /*thread_count*/) override {
+  Result<UnitMetrics> update_unit(Unit& unit, const WorkerCores& /*cores*/) override {
     keys_.resize(size_t{formula_.keys_per_unit()} * unit.get_run_length());
     visit_hashes(unit, [&](size_t index, uint64_t hash) {
       keys_[index] = (hash % formula_.key_count()) >> (hash >> 60);
@@ -27,7 +26,7 @@ class FormulaTrainer final : public UnitTrainer {
       rows_[index * kIntegerDimension + 1] = static_cast<int32_t>(base::mix64(hash ^ attempt_id));
     });
     RETURN_IF_ERROR(unit.update(kModelTable, keys_, rows_));
-    return 0.0;
+    return UnitMetrics();
   }
 
  private:
@@ -52,9 +51,9 @@ class FormulaTrainer final : public UnitTrainer {
 // Counts the occurrences of each feature in all rows and in clicked rows.
 class CountingTrainer final : public UnitTrainer {
  public:
-  Result<double> update_unit(const EncodedRun& examples, Unit& unit,
-                             size_t /*thread_count*/) override {
-    if (examples.list_key_indexes.empty()) return 0.0;
+  Result<UnitMetrics> update_unit(Unit& unit, const WorkerCores& /*cores*/) override {
+    const auto& examples = *static_cast<const EncodedRun*>(unit.get_prepared_run().get());
+    if (examples.list_key_indexes.empty()) return examples.make_metrics(0);
     RETURN_IF_ERROR(client::EncodedAccess::pull(unit, examples.key_slices).status());
     rows_.assign(examples.keys.size() * kIntegerDimension, 0);
     size_t row = 0;
@@ -75,7 +74,7 @@ class CountingTrainer final : public UnitTrainer {
     };
     RETURN_IF_ERROR(client::EncodedAccess::update(
         unit, kModelTable, examples.key_slices.encode_writes({&format, 1}, copy_rows)));
-    return 0.0;
+    return examples.make_metrics(0);
   }
 
  private:

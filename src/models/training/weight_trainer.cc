@@ -10,15 +10,16 @@ class WeightTrainer final : public UnitTrainer {
  public:
   WeightTrainer(const pb::JobSpec& spec, const pb::Workload& workload) : pass_(spec, workload) {}
 
-  Result<double> update_unit(const EncodedRun& run, Unit& unit, size_t thread_count) override {
-    if (run.get_row_count() == 0) return 0.0;
+  Result<UnitMetrics> update_unit(Unit& unit, const WorkerCores& cores) override {
+    const auto& run = *static_cast<const EncodedRun*>(unit.get_prepared_run().get());
+    if (run.get_row_count() == 0) return run.make_metrics(0);
     ASSIGN_OR_RETURN(const client::PulledValues pulled,
                      client::EncodedAccess::pull(unit, run.key_slices));
-    ASSIGN_OR_RETURN(
-        RunUpdate update,
-        pass_.compute_update(run, pulled.values, unit.get_in_flight_unit_count(), thread_count));
+    ASSIGN_OR_RETURN(RunUpdate update,
+                     pass_.compute_update(run, pulled.values, unit.get_in_flight_unit_count(),
+                                          cores.get_share()));
     RETURN_IF_ERROR(client::EncodedAccess::update(unit, kModelTable, std::move(update.slices)));
-    return update.loss_sum;
+    return run.make_metrics(update.loss_sum);
   }
 
  private:

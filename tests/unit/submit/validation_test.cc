@@ -18,7 +18,8 @@ TEST(ValidationTest, RetainedRowsGiveTheMetricsOfASecondRead) {
   options.validation_paths = {"synthetic:rows=30000,real_values=1,held_out=1"};
   ValidationInput input = *ValidationPrefetch(options, spec, workload).take_input();
   ASSERT_GT(input.chunks.size(), 1U);
-  ModelSubset model(input.keys, 1);
+  ModelSubset model(input.keys, workload.model());
+  model.set_dense_rows({});
   for (uint64_t index = 0; index < input.keys.get_key_count(); ++index) {
     const float weight = static_cast<float>(index % 101) / 500 - 0.1F;
     model.set_values({&index, 1}, reinterpret_cast<const std::byte*>(&weight), 0);
