@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the review of the fixes to the commit log, by reading
-- **Test:** `tests/unit/etcd/seed_selection_test.cc::SeedsThatNoPeerHasJoinedDoNotMakeLogsDiverge`
+- **Test:** `tests/unit/etcd/log_selection_test.cc::SeedsThatNoPeerHasJoinedDoNotMakeLogsDiverge`
 
 Caused by [the lineage of seeds](disk-from-before-restore-outranks-log.md), and never released; not run on real processes.
 A seed that restarts before any peer joins adds an entry each time. After 64, the lineage had lost the seed under which the

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_later_checkpoints_contradict_a_branch_that_lacks_their_server`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_no_command_or_server_changes_anything_beside_two_empty_disks`
 
 While coordinator 2 was down, the job moved to two new servers, which then restarted without workers and so had no WAL. The other two
 coordinators started on empty directories, and the [provisional branch](two-emptied-disks-discard-commits.md) rebalanced to those servers.
@@ -17,3 +17,5 @@ In a branch that can be withdrawn, a server now verifies the position of every s
 pauses the job, as one in the WAL does.
 
 **Cost:** a server that starts in such a branch reads the first record of each checkpoint once more.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_returning_log_that_is_not_longer_stops_no_member`, `tests/cluster/coordinators/test_unmounted_disks.py::test_coordinator_with_more_commits_may_die_during_log_comparison`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_coordinator_with_more_commits_may_die_during_log_comparison`
 
 Coordinator 0 returned with its earlier disk to a provisional branch without new work, and was killed after its peers logged
 "stopping this member". No coordinator was active after 65 s: "all coordinators are required". It showed in 2 of 2 runs.
@@ -22,3 +22,5 @@ The earlier expected failure waited for a member to stop, which no longer happen
 that loss. One test for each case replaces it.
 
 **Cost:** one inspection of the log before such a coordinator joins.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the coordinators, by reading
-- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_disk_from_before_a_restore_does_not_outrank_later_writes`, `tests/unit/etcd/seed_selection_test.cc`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_disk_from_before_a_restore_does_not_outrank_later_writes`, `tests/unit/etcd/log_selection_test.cc`
 
 All three directories were restored from a backup, and the cluster acknowledged new writes. After a power loss one
 coordinator returned with its disk from before the restore. A restore repeats seed terms, so that disk had the highest

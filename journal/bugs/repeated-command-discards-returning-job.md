@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_repeated_command_does_not_discard_the_job_on_returning_disks`, `tests/cluster/coordinators/test_unmounted_disks.py::test_new_job_pauses_while_servers_have_a_job_that_the_log_lacks`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_repeated_command_does_not_discard_the_job_on_returning_disks`
 
 Coordinator 2 was down since before the job, 26 pushes were acknowledged, and every process was killed. Coordinators 0 and 1 started on
 empty directories. The same `submit` created a new job, although every server had the earlier job's files. The disks returned
@@ -20,3 +20,5 @@ withdrawn for a log that has an unfinished job. A refusal was rejected: if the t
 
 **Cost:** after the loss of two disks with a whole job, the next command exits with 4 and must be repeated. Files of another cluster's job
 have the same effect then. Protocol: an added field in `ServerHello`.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_stale_server_that_syncs_every_shard_does_not_make_the_branch_final`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_no_command_or_server_changes_anything_beside_two_empty_disks`
 
 A machine whose server had every shard failed, and the job continued. After a power loss the other two coordinators started on empty
 directories, and that server restarted. When their disks returned, 28 of 40 acknowledged pushes remained. Release 0.3.0 loses them too.
@@ -17,3 +17,5 @@ Otherwise the branch stays, because it lacks nothing that the job needs, and may
 
 **Cost:** after a restore from one coordinator's backup, a disk from before the restore replaces the restored log until the first new commit.
 The job then waits for the servers' later disks.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

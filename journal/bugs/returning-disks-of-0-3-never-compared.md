@@ -13,3 +13,5 @@ Releases up to 0.3.0 recorded no identity beside a log, so the coordinator took 
 before it joins or reads a cluster that has a [provisional branch](two-emptied-disks-discard-commits.md).
 
 **Cost:** none.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_returning_disks_without_more_commits_let_the_job_continue`, `tests/cluster/coordinators/test_unmounted_disks.py::test_checkpoints_in_a_withdrawn_branch_stay_valid`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_returning_disks_without_more_commits_let_the_job_continue`
 
 Coordinator 2 was down, a push was staged but not committed, and every process was killed. Coordinators 0 and 1 started on empty
 directories, then with their disks. All three servers exited at each of three restarts, because their files "depend on log batch 27".
@@ -21,3 +21,5 @@ index, so the log is not truncated beyond it.
 Rejected: deciding by which servers have joined or contradicted the branch. A server that is down may depend on either log.
 
 **Cost:** after a recovery from one disk, the log is truncated one checkpoint later. Format: an added field in `TermStarted`.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** a review by reading, and the tester of the core
-- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_stale_log_does_not_replace_two_damaged_logs`, `tests/unit/etcd/seed_selection_test.cc`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_stale_log_does_not_replace_two_damaged_logs`, `tests/unit/etcd/log_selection_test.cc`
 
 One coordinator was down while the other two acknowledged writes. Their logs were then damaged, and all three started. The stale
 log became the seed, and the others joined it and deleted theirs. A damaged log counted as an empty disk, although two of three

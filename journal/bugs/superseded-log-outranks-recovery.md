@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the coordinators
-- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_discarded_log_does_not_outrank_a_recovery_from_one_disk`, `tests/unit/etcd/seed_selection_test.cc`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_discarded_log_does_not_outrank_a_recovery_from_one_disk`, `tests/unit/etcd/log_selection_test.cc`
 
 A lone survivor had missed an earlier recovery, and chose the same seed term again. After a power loss the two histories
 were compared by length, and the discarded one won.

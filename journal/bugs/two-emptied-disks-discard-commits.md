@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** the tester of the core
-- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py`, `tests/unit/etcd/seed_selection_test.cc`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py`, `tests/unit/etcd/log_selection_test.cc`
 
 One coordinator was down while 200 pushes were acknowledged. Everything stopped, and the other two started on empty
 directories. The third's log, with about 100 of 300 pushes, became the seed. The servers paused the job, and `submit` said that its
@@ -28,3 +28,5 @@ Later fixes extend the withdrawal to [logs without more commits](returning-disks
 
 **Cost:** the inspection of a log in a recovery also replays it. A disk that returns to an unused branch restarts etcd once. Retained
 logs stay until an operator deletes them. Format: added fields in the seed record and on the membership port.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

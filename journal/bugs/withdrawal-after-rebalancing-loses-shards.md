@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the fixes to the core
-- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_no_command_or_server_changes_anything_beside_two_empty_disks`
 
 A [provisional branch](two-emptied-disks-discard-commits.md) with every commit rebalanced to two new servers, and was then withdrawn for a
 [longer log](returning-disks-with-equal-work-lose-job.md). In 3 of 10 runs, 2 to 4 of 24 shards had no intact copy. Release 0.3.0 withdraws nothing.
@@ -16,3 +16,5 @@ Until a branch's first commit, a server now removes no shard's checkpoint and re
 waits for disk space, because the branch could otherwise never commit.
 
 **Cost:** after a recovery from one disk, that space is freed only with the first commit. [A drain](withdrawal-undoes-drains.md) waits for it too.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the fixer of the commit log, by reading, and the tester of the last fixes
-- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_job_continues_when_disks_return_after_drains`, `test_job_needs_no_server_that_a_provisional_branch_has_drained`, `test_drain_in_a_provisional_branch_completes_with_the_first_commit`
+- **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_no_command_or_server_changes_anything_beside_two_empty_disks`
 
 [Any longer log outranks a branch without commits](returning-disks-with-equal-work-lose-job.md), and that log still names the drained servers as holders.
 Release 0.3.0 withdraws nothing, so this is a cost of that fix, whose bug needed no drain.
@@ -20,3 +20,5 @@ Rejected: making the branch final with a drain. That would discard the acknowled
 
 **Cost:** after a recovery from one disk, a drain completes only with the next commit or the job's end, and until then a server that was
 drained and stopped earlier shows as `lost`. Protocol: an added field in `JobStatus`.
+
+Release 0.5.0 [has no provisional branches](../minority-recovery.md), and the cluster waits instead.

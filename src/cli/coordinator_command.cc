@@ -98,7 +98,8 @@ etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member,
   etcd::EtcdStoreOptions options{
       .security = member.security,
       .supervised_member_count = static_cast<int>(addresses.size()),
-      .check_identity = std::bind_front(&etcd::MemberSupervisor::check_identity, &supervisor)};
+      .check_identity =
+          std::bind_front(&etcd::MemberIdentity::check_records, &supervisor.get_identity())};
   for (const std::string& address : addresses) {
     options.endpoints.push_back(etcd::derive_address(address, etcd::MemberPort::kEtcdClient));
   }

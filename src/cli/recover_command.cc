@@ -4,9 +4,9 @@
 #include "base/text_format.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
+#include "etcd/log_selection.h"
 #include "etcd/member_addresses.h"
 #include "etcd/membership_service.h"
-#include "etcd/seed_selection.h"
 #include "rpc/timing.h"
 
 namespace spotps::cli {
@@ -17,11 +17,11 @@ struct RecoverArguments {
   std::vector<std::string> lost_addresses;
 };
 
-// Sorts --lost into machines that do not answer, and coordinators that run without a log.
-Result<pb::MembershipRequest> make_declaration(const RecoverArguments& arguments) {
+// Returns the coordinators of --lost that do not answer. The others must run without a log.
+Result<std::vector<std::string>> find_absent_addresses(const RecoverArguments& arguments) {
   std::vector<std::string> survivors = arguments.connection.coordinator_addresses;
   RETURN_IF_ERROR(etcd::validate_member_addresses(survivors));
-  pb::MembershipRequest declaration;
+  std::vector<std::string> absent_addresses;
   for (const std::string& address : arguments.lost_addresses) {
     if (std::erase(survivors, address) == 0) {
       return make_error(ErrorCode::kInvalidArgument, "--lost is {}; expected one of {}", address,
@@ -33,19 +33,17 @@ Result<pb::MembershipRequest> make_declaration(const RecoverArguments& arguments
       return make_error(report.status().code(), "coordinator {} may be running: {}", address,
                         report.status().message());
     }
+    // If a log is not yet inspected and proves intact, the recovery uses it.
     if (!report.ok()) {
-      declaration.add_lost_addresses(address);
-    } else if (report->is_stopped() && !report->has_log()) {
-      // If its inspection is still to come and finds an intact log, the recovery uses that.
-      declaration.add_lost_log_addresses(address);
-    } else {
+      absent_addresses.push_back(address);
+    } else if (!report->is_stopped() || report->has_log()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "coordinator {} answers and has an etcd log, so it is not lost", address);
     }
   }
   if (survivors.empty())
     return Status(ErrorCode::kInvalidArgument, "--lost names every coordinator");
-  return declaration;
+  return absent_addresses;
 }
 
 // Sends request to each of addresses. Fails if their logs allow no recovery with this --lost.
@@ -86,9 +84,9 @@ Status make_timeout_error(const etcd::MemberReports& reports) {
 }
 
 Status run_recover(const RecoverArguments& arguments) {
-  ASSIGN_OR_RETURN(const pb::MembershipRequest declaration, make_declaration(arguments));
+  ASSIGN_OR_RETURN(const auto absent_addresses, find_absent_addresses(arguments));
   std::vector<std::string> running_addresses = arguments.connection.coordinator_addresses;
-  for (const std::string& address : declaration.lost_addresses()) {
+  for (const std::string& address : absent_addresses) {
     std::erase(running_addresses, address);
   }
   ASSIGN_OR_RETURN(const etcd::MemberReports reports,
@@ -100,6 +98,9 @@ Status run_recover(const RecoverArguments& arguments) {
     return {ErrorCode::kFailedPrecondition,
             "the other members have a leader, so there is nothing to recover"};
   }
+  pb::MembershipRequest declaration;
+  declaration.mutable_lost_addresses()->Assign(arguments.lost_addresses.begin(),
+                                               arguments.lost_addresses.end());
   const base::TimePoint deadline = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
   for (Result<etcd::MemberReports> latest = reports;
        !latest.ok() || !do_all_have_leader(*latest);) {
@@ -121,13 +122,13 @@ Status run_recover(const RecoverArguments& arguments) {
         "The last acknowledged commits may be lost. Their units then run again, or a server "
         "that has stored them pauses the job.\n");
   }
-  if (declaration.lost_addresses().empty()) {
+  if (absent_addresses.empty()) {
     base::print_diagnostic("etcd has recovered.\n");
     return {};
   }
   base::print_diagnostic(
       "etcd has recovered. Start a coordinator with an empty directory as {}{}.\n",
-      fmt::join(declaration.lost_addresses(), " and as "),
+      fmt::join(absent_addresses, " and as "),
       running_addresses.size() < 2 ? "; the job resumes when two coordinators run" : "");
   return {};
 }

@@ -6,20 +6,20 @@
 #include "base/errors.h"
 #include "etcd/membership.pb.h"
 
-// A cluster's identity is its seed record: the coordinators' addresses, a cluster ID, and the
+// A cluster's identity is its bootstrap record: the coordinators' addresses, a cluster ID, and the
 // branches at which a minority has restarted its history. These functions perform no I/O.
 
 namespace spotps::etcd {
 
 // Returns whether the history of `later` continues that of `earlier`, or a recovery that knew its
-// seed term has superseded it. Otherwise their log positions are not comparable.
+// bootstrap term has superseded it. Otherwise their log positions are not comparable.
 bool continues_history(const pb::MembershipRecords& later, const pb::MembershipRecords& earlier);
 
-// Returns false if `other` has writes from a seed that `records` does not descend from. Seed terms
-// cannot order such logs, because a restore from a backup repeats them.
+// Returns false if `other` has writes from a bootstrap that `records` does not descend from.
+// Bootstrap terms cannot order such logs, because a restore from a backup repeats them.
 bool descends_from_last_writer(const pb::MembershipRecords& records, const pb::LogSummary& other);
 
-// Sets the lineage of identity, which is that of a seed that imports source.
+// Sets the lineage of identity, which is that of a bootstrap that imports source.
 void extend_lineage(const pb::LogSummary& source, pb::MembershipRecords& identity);
 
 // For messages.

@@ -5,17 +5,17 @@
 #include "etcd/cluster_identity.h"
 #include "etcd/key_transfer.h"
 #include "etcd/legacy_log.h"
+#include "etcd/log_selection.h"
 #include "etcd/member_directories.h"
 #include "etcd/membership_records.h"
 #include "etcd/polling.h"
-#include "etcd/seed_selection.h"
 
 namespace spotps::etcd {
 namespace {
 
 constexpr int64_t kEmptyRevision = 1;
-// Version 0.1.0 wrote no records; each of its seeds raised the Raft term by this much.
-constexpr uint64_t kRaftTermsPerUnrecordedSeed = 1'000'000;
+// Version 0.1.0 wrote no records; each of its bootstraps raised the Raft term by this much.
+constexpr uint64_t kRaftTermsPerUnrecordedBootstrap = 1'000'000;
 // etcd's error for a directory whose cluster version is above its own.
 constexpr std::string_view kDowngradeError = "invalid downgrade";
 
@@ -56,19 +56,20 @@ Result<StoredLog> read_log(const MemberOptions& options, const std::string& dire
   return Status(ErrorCode::kDataLoss, status.message());
 }
 
-// The result has no directory if the member is empty, or lacks a part of its seed's import.
+// The result has no directory if the member is empty, or lacks a part of its bootstrap's import.
 Result<StoredLog> summarize_log(const MemberOptions& options, const MemberDirectory& directory,
                                 bool commits_legacy_log, const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(StoredLog log,
                    read_log(options, directory.path, commits_legacy_log, stop_token));
   pb::MembershipRecords& records = *log.summary.mutable_records();
-  if (records.is_damaged()) return Status(ErrorCode::kDataLoss, "its seed record is invalid");
+  if (records.is_damaged()) return Status(ErrorCode::kDataLoss, "its bootstrap record is invalid");
   if (!records.is_initialized()) {
-    if (!directory.is_legacy || records.seed_term() != 0 ||
+    if (!directory.is_legacy || records.bootstrap_term() != 0 ||
         log.summary.revision() == kEmptyRevision) {
       return StoredLog();
     }
-    records.set_seed_term(log.summary.legacy_log_end().term() / kRaftTermsPerUnrecordedSeed);
+    records.set_bootstrap_term(log.summary.legacy_log_end().term() /
+                               kRaftTermsPerUnrecordedBootstrap);
   }
   ASSIGN_OR_RETURN(const uint64_t write_count, options.verify_log(log.entries));
   log.summary.set_write_count(write_count);
@@ -93,7 +94,7 @@ Result<StoredLog> inspect_log(const MemberOptions& options, const MemberDirector
 Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
                                       const std::stop_token& stop_token) {
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(options.data_directory));
-  StoredLog freshest;
+  StoredLog latest;
   for (const MemberDirectory& directory : directories) {
     Result<StoredLog> log = inspect_log(options, directory, stop_token);
     if (log.status().code() == ErrorCode::kDataLoss) {
@@ -103,25 +104,25 @@ Result<StoredLog> inspect_stored_logs(const MemberOptions& options,
           log.status().message().find(kDowngradeError) != std::string::npos;
       spdlog::warn("the etcd log in {} {}: {}", directory.path,
                    needs_later_etcd ? "needs a later etcd" : "is corrupt", log.status().message());
-      freshest.needs_later_etcd |= needs_later_etcd;
-      freshest.is_corrupt = freshest.directory.empty();
+      latest.needs_later_etcd |= needs_later_etcd;
+      latest.is_corrupt = latest.directory.empty();
       continue;
     }
     RETURN_IF_ERROR(log.status());
     if (log->directory.empty()) continue;
     RETURN_IF_ERROR(mark_as_voter(log->directory, log->summary.records()));
-    if (freshest.directory.empty() ||
-        !continues_history(freshest.summary.records(), log->summary.records()) ||
-        !descends_from_last_writer(freshest.summary.records(), log->summary) ||
-        get_log_position(log->summary) >= get_log_position(freshest.summary)) {
-      freshest = *std::move(log);
+    if (latest.directory.empty() ||
+        !continues_history(latest.summary.records(), log->summary.records()) ||
+        !descends_from_last_writer(latest.summary.records(), log->summary) ||
+        get_log_position(log->summary) >= get_log_position(latest.summary)) {
+      latest = *std::move(log);
     }
   }
-  if (!freshest.directory.empty() && !freshest.needs_later_etcd) {
-    RETURN_IF_ERROR(remove_replaced_directories(options.data_directory, freshest.directory,
-                                                freshest.summary.records()));
+  if (!latest.directory.empty() && !latest.needs_later_etcd) {
+    RETURN_IF_ERROR(remove_replaced_directories(options.data_directory, latest.directory,
+                                                latest.summary.records()));
   }
-  return freshest;
+  return latest;
 }
 
 }  // namespace spotps::etcd

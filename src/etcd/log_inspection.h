@@ -16,7 +16,7 @@ struct StoredLog {
   bool needs_later_etcd = false;  // This etcd is too old to read one of the directories.
 };
 
-// Returns the freshest of this coordinator's intact member directories, and removes the others.
+// Returns the latest of this coordinator's intact member directories, and removes the others.
 // Requires that all members are stopped, because the copies that it runs contact their peers while
 // starting.
 Result<StoredLog> inspect_stored_logs(const MemberOptions& options,

@@ -20,7 +20,7 @@ namespace {
 constexpr std::string_view kDirectoryPrefix = "member-";
 constexpr std::string_view kDirectorySuffix = "-v2";
 constexpr const char* kVoterFile = "/voter";
-constexpr const char* kSeedTermFile = "/seed-term-v1";
+constexpr const char* kBootstrapTermFile = "/seed-term-v1";
 constexpr uint64_t kPreallocatedBytes = uint64_t{128} << 20;
 
 Status create_private_directory(const std::string& path) {
@@ -124,8 +124,9 @@ Status remove_replaced_directories(const std::string& root, const std::string& d
       RETURN_IF_ERROR(base::get_posix_file_system().remove_path(other.path));
       continue;
     }
-    const std::string retained_path = fmt::format(
-        "{}/retained-{}-{:x}", root, other.path.substr(root.size() + 1), identity.seed_nonce());
+    const std::string retained_path =
+        fmt::format("{}/retained-{}-{:x}", root, other.path.substr(root.size() + 1),
+                    identity.bootstrap_nonce());
     spdlog::warn(
         "keeping the etcd log of {} as {}, because this member now belongs to {}, which may lack "
         "its commits",
@@ -136,20 +137,21 @@ Status remove_replaced_directories(const std::string& root, const std::string& d
   return {};
 }
 
-Result<uint64_t> read_seed_term(const std::string& root) {
-  const Result<std::string> text = base::get_posix_file_system().read_file(root + kSeedTermFile);
+Result<uint64_t> read_bootstrap_term(const std::string& root) {
+  const Result<std::string> text =
+      base::get_posix_file_system().read_file(root + kBootstrapTermFile);
   if (text.status().code() == ErrorCode::kNotFound) return 0;
   RETURN_IF_ERROR(text.status());
   uint64_t term = 0;
   if (absl::SimpleAtoi(*text, &term)) return term;
   // The peers' copies cover this, as they cover an empty disk.
-  spdlog::warn("ignoring {}{}, which is not an integer", root, kSeedTermFile);
+  spdlog::warn("ignoring {}{}, which is not an integer", root, kBootstrapTermFile);
   return 0;
 }
 
-Status write_seed_term(const std::string& root, uint64_t term) {
+Status write_bootstrap_term(const std::string& root, uint64_t term) {
   RETURN_IF_ERROR(base::get_posix_file_system().create_directories(root));
-  return base::get_posix_file_system().write_file_atomically(root + kSeedTermFile,
+  return base::get_posix_file_system().write_file_atomically(root + kBootstrapTermFile,
                                                              fmt::format("{}\n", term));
 }
 

@@ -45,8 +45,9 @@ Status mark_as_voter(const std::string& directory, const pb::MembershipRecords& 
 Status remove_replaced_directories(const std::string& root, const std::string& directory,
                                    const pb::MembershipRecords& identity);
 
-// The seed term (see MemberReport) outlives the directories. It is 0 until it is first written.
-Result<uint64_t> read_seed_term(const std::string& root);
-Status write_seed_term(const std::string& root, uint64_t term);
+// The bootstrap term (see MemberReport) outlives the directories. It is 0 until it is first
+// written.
+Result<uint64_t> read_bootstrap_term(const std::string& root);
+Status write_bootstrap_term(const std::string& root, uint64_t term);
 
 }  // namespace spotps::etcd

@@ -1,5 +1,6 @@
 #include "etcd/membership_records.h"
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
@@ -13,37 +14,43 @@ namespace {
 constexpr std::string_view kLearnerValuePrefix = "joining ";
 constexpr std::string_view kVoterValuePrefix = "voter ";
 
-std::string make_seed_key() { return fmt::format("{}seed", kRecordPrefix); }
+std::string make_bootstrap_key() { return fmt::format("{}seed", kRecordPrefix); }
 
 std::string make_voter_key(std::string_view peer_url) {
   return fmt::format("{}voter/{}", kRecordPrefix, peer_url);
 }
 
-std::string encode_seed_record(const pb::MembershipRecords& identity) {
-  return fmt::format("{} {} {}", identity.cluster_id(), identity.seed_term(),
+std::string make_revoked_value(uint64_t member_id) {
+  return fmt::format("{}{} revoked", kLearnerValuePrefix, member_id);
+}
+
+std::string encode_bootstrap_record(const pb::MembershipRecords& identity) {
+  return fmt::format("{} {} {}", identity.cluster_id(), identity.bootstrap_term(),
                      absl::BytesToHexString(serialize_with_checksum(identity)));
 }
 
-void decode_seed_record(const std::string& value, pb::MembershipRecords& records) {
+void decode_bootstrap_record(const std::string& value, pb::MembershipRecords& records) {
   uint64_t cluster_id = 0;
-  uint64_t seed_term = 0;
+  uint64_t bootstrap_term = 0;
   std::string identity_text;
-  std::istringstream(value) >> cluster_id >> seed_term >> identity_text;
+  std::istringstream(value) >> cluster_id >> bootstrap_term >> identity_text;
   records.set_cluster_id(cluster_id);
-  records.set_seed_term(seed_term);
-  if (value == fmt::format("{} {}", cluster_id, seed_term)) return;
+  records.set_bootstrap_term(bootstrap_term);
+  if (value == fmt::format("{} {}", cluster_id, bootstrap_term)) return;
   pb::MembershipRecords identity;
   if (parse_with_checksum(absl::HexStringToBytes(identity_text), identity) &&
-      value == encode_seed_record(identity)) {
+      value == encode_bootstrap_record(identity)) {
     records.MergeFrom(identity);
   } else {
     records.set_is_damaged(true);
   }
 }
 
-// The write is conditional on the value and the seed record just read, so that a delayed copy of it
-// can neither overwrite a later value nor apply to a later cluster.
-Status replace_value(EtcdClient& client, const std::string& key, const std::string& value) {
+// make_value takes the current value, which is empty if key is absent.
+// The write is conditional on the value and the bootstrap record just read, so that a delayed copy
+// of it can neither overwrite a later value nor apply to a later cluster.
+Status replace_value(EtcdClient& client, const std::string& key,
+                     absl::FunctionRef<Result<std::string>(const std::string&)> make_value) {
   etcd_pb::RangeRequest request = make_records_request();
   request.set_is_serializable(true);
   ASSIGN_OR_RETURN(const auto current, client.read_range(request));
@@ -52,9 +59,11 @@ Status replace_value(EtcdClient& client, const std::string& key, const std::stri
         std::ranges::find(current.entries(), condition_key, &etcd_pb::StoredValue::key);
     return KeyValue{condition_key, entry == current.entries().end() ? "" : entry->value()};
   };
+  const KeyValue condition = make_condition(key);
+  ASSIGN_OR_RETURN(const std::string value, make_value(condition.value));
   etcd_pb::TransactionRequest transaction =
-      encode_transaction({.condition = make_condition(key), .puts = {{key, value}}});
-  add_condition(make_condition(make_seed_key()), transaction);
+      encode_transaction({.condition = condition, .puts = {{key, value}}});
+  add_condition(make_condition(make_bootstrap_key()), transaction);
   ASSIGN_OR_RETURN(const auto response, client.execute_transaction(transaction));
   if (response.succeeded()) return flush_commit_index(client, response.header());
   return make_error(ErrorCode::kUnavailable, "the etcd key {} was modified concurrently", key);
@@ -81,8 +90,8 @@ pb::MembershipRecords parse_records(const etcd_pb::RangeResponse& response) {
       const bool is_voter = entry.value().starts_with(kVoterValuePrefix);
       if (is_voter) records.set_voter_count(records.voter_count() + 1);
       if (is_joining || is_voter) records.set_are_writes_flushed(true);
-    } else if (entry.key() == make_seed_key()) {
-      decode_seed_record(entry.value(), records);
+    } else if (entry.key() == make_bootstrap_key()) {
+      decode_bootstrap_record(entry.value(), records);
     }
   }
   return records;
@@ -115,8 +124,8 @@ Result<pb::MembershipRecords> read_records(EtcdClient& client) {
   return parse_records(response);
 }
 
-Status write_seed_record(EtcdClient& client, const pb::MembershipRecords& identity) {
-  const KeyValue record{make_seed_key(), encode_seed_record(identity)};
+Status write_bootstrap_record(EtcdClient& client, const pb::MembershipRecords& identity) {
+  const KeyValue record{make_bootstrap_key(), encode_bootstrap_record(identity)};
   ASSIGN_OR_RETURN(const auto response, client.execute_transaction(encode_transaction(
                                             {.condition = {record.key, ""}, .puts = {record}})));
   if (response.succeeded()) return {};
@@ -125,23 +134,47 @@ Status write_seed_record(EtcdClient& client, const pb::MembershipRecords& identi
       if (entry.value() == record.value) return {};
     }
   }
-  return make_error(ErrorCode::kAborted, "the new etcd cluster has the key {} of another seed",
+  return make_error(ErrorCode::kAborted, "the new etcd cluster has the key {} of another bootstrap",
                     record.key);
 }
 
 std::vector<KeyValue> make_import_conditions(const pb::MembershipRecords& identity,
                                              const std::string& peer_url) {
-  return {{make_seed_key(), encode_seed_record(identity)}, {make_voter_key(peer_url), ""}};
+  return {{make_bootstrap_key(), encode_bootstrap_record(identity)},
+          {make_voter_key(peer_url), ""}};
 }
 
 Status register_learner(EtcdClient& client, const std::string& peer_url, uint64_t member_id) {
   return replace_value(client, make_voter_key(peer_url),
-                       fmt::format("{}{}", kLearnerValuePrefix, member_id));
+                       [&](const std::string& value) -> Result<std::string> {
+                         return value == make_revoked_value(member_id)
+                                    ? value
+                                    : fmt::format("{}{}", kLearnerValuePrefix, member_id);
+                       });
 }
 
 Status register_voter(EtcdClient& client, const std::string& peer_url, uint64_t member_id) {
-  return replace_value(client, make_voter_key(peer_url),
-                       fmt::format("{}{}", kVoterValuePrefix, member_id));
+  return replace_value(
+      client, make_voter_key(peer_url), [&](const std::string& value) -> Result<std::string> {
+        if (value != make_revoked_value(member_id))
+          return fmt::format("{}{}", kVoterValuePrefix, member_id);
+        return make_error(ErrorCode::kAborted,
+                          "another coordinator is removing the etcd member {:x}", member_id);
+      });
+}
+
+// The members are listed after the value is read, and by the same member. So the value that is
+// replaced is neither this ID's registration as a voter nor the record of a later ID.
+Status revoke_learner(EtcdClient& client, const std::string& peer_url, uint64_t member_id) {
+  return replace_value(
+      client, make_voter_key(peer_url), [&](const std::string&) -> Result<std::string> {
+        ASSIGN_OR_RETURN(const auto list, client.list_members());
+        const auto member = std::ranges::find(list.members(), member_id, &etcd_pb::Member::id);
+        if (member != list.members().end() && member->is_learner())
+          return make_revoked_value(member_id);
+        return make_error(ErrorCode::kUnavailable, "the etcd member {:x} is no longer a learner",
+                          member_id);
+      });
 }
 
 // A header has the term of the member's last applied entry, so that term's leader has a current

@@ -35,19 +35,17 @@ struct ReplyHandler final : net::TransportHandler {
   Result<pb::MemberReport> result;
 };
 
-bool has_declaration(const pb::MembershipRequest& request) {
-  return !request.lost_addresses().empty() || !request.lost_log_addresses().empty();
-}
-
 // Without credentials, a peer has no role.
 Status check_role(net::PeerRole role, const pb::MembershipRequest& request) {
   using enum net::PeerRole;
-  const bool is_recovery = has_declaration(request);
-  const bool is_from_seed = request.has_seed_proposal() || request.has_log_page_request();
-  if (!(is_recovery && role == kCoordinator) && !(is_from_seed && role == kOperator)) return {};
+  const bool is_recovery = !request.lost_addresses().empty();
+  const bool is_from_bootstrap_member =
+      request.has_bootstrap_proposal() || request.has_log_page_request();
+  if (!(is_recovery && role == kCoordinator) && !(is_from_bootstrap_member && role == kOperator))
+    return {};
   return make_error(ErrorCode::kPermissionDenied, "the credentials have role {}; expected {}",
                     net::get_role_name(role),
-                    net::get_role_name(is_from_seed ? kCoordinator : kOperator));
+                    net::get_role_name(is_from_bootstrap_member ? kCoordinator : kOperator));
 }
 
 pb::LogPage make_log_page(const std::vector<KeyValue>& entries, size_t first_index) {
@@ -70,7 +68,7 @@ Result<std::unique_ptr<MembershipService>> MembershipService::start(
   std::unique_ptr<MembershipService> service(new MembershipService());
   service->report_ = std::move(initial_report);
   service->data_directory_ = options.data_directory;
-  ASSIGN_OR_RETURN(service->seed_term_, read_seed_term(options.data_directory));
+  ASSIGN_OR_RETURN(service->bootstrap_term_, read_bootstrap_term(options.data_directory));
   ASSIGN_OR_RETURN(service->transport_, net::TcpTransport::create(loop, credentials_directory));
   service->transport_->set_handler(service.get());
   const std::string address = derive_address(options.listen_address, MemberPort::kMembership);
@@ -82,7 +80,7 @@ void MembershipService::publish_report(pb::MemberReport report, SharedEntries lo
   const std::lock_guard lock(mutex_);
   report_ = std::move(report);
   log_entries_ = std::move(log_entries);
-  if (report_.has_leader()) declared_losses_ = {};
+  if (report_.has_leader()) lost_addresses_.clear();
 }
 
 void MembershipService::publish_start_error(std::string error) {
@@ -95,53 +93,50 @@ std::string MembershipService::get_start_error() const {
   return report_.start_error();
 }
 
-LossDeclaration MembershipService::get_declared_losses() const {
+std::set<std::string> MembershipService::get_lost_addresses() const {
   const std::lock_guard lock(mutex_);
-  if (std::chrono::steady_clock::now() > declaration_expiry_) return {};
-  return declared_losses_;
+  if (std::chrono::steady_clock::now() > lost_addresses_expiry_) return {};
+  return lost_addresses_;
 }
 
-uint64_t MembershipService::get_seed_term() const {
+uint64_t MembershipService::get_bootstrap_term() const {
   const std::lock_guard lock(mutex_);
-  return seed_term_;
+  return bootstrap_term_;
 }
 
-Status MembershipService::raise_seed_term(uint64_t term) {
+Status MembershipService::raise_bootstrap_term(uint64_t term) {
   const std::lock_guard lock(mutex_);
-  return store_seed_term(term);
+  return store_bootstrap_term(term);
 }
 
-Status MembershipService::store_seed_term(uint64_t term) {
-  if (term <= seed_term_) {
-    return make_error(ErrorCode::kUnavailable, "the seed term {} is superseded by {}", term,
-                      seed_term_);
+Status MembershipService::store_bootstrap_term(uint64_t term) {
+  if (term <= bootstrap_term_) {
+    return make_error(ErrorCode::kUnavailable, "the bootstrap term {} is superseded by {}", term,
+                      bootstrap_term_);
   }
-  RETURN_IF_ERROR(write_seed_term(data_directory_, term));
-  seed_term_ = term;
+  RETURN_IF_ERROR(write_bootstrap_term(data_directory_, term));
+  bootstrap_term_ = term;
   return {};
 }
 
-bool MembershipService::accept_proposal(const pb::SeedProposal& proposal) {
+bool MembershipService::accept_proposal(const pb::BootstrapProposal& proposal) {
   if (!report_.is_stopped() || report_.stop_nonce() != proposal.stop_nonce()) return false;
   if (proposal.term() == 0) return true;
-  const Status status = store_seed_term(proposal.term());
-  if (!status.ok()) spdlog::warn("refusing an etcd seed: {}", status.message());
+  const Status status = store_bootstrap_term(proposal.term());
+  if (!status.ok()) spdlog::warn("refusing an etcd bootstrap: {}", status.message());
   return status.ok();
 }
 
 pb::MemberReport MembershipService::answer_request(const pb::MembershipRequest& request) {
-  if (has_declaration(request)) {
-    auto& [machine_addresses, log_addresses] = declared_losses_;
-    machine_addresses = {request.lost_addresses().begin(), request.lost_addresses().end()};
-    log_addresses = machine_addresses;
-    log_addresses.insert(request.lost_log_addresses().begin(), request.lost_log_addresses().end());
+  if (!request.lost_addresses().empty()) {
+    lost_addresses_ = {request.lost_addresses().begin(), request.lost_addresses().end()};
     // A declaration applies to one outage, and must not authorize the recovery of a later one.
-    declaration_expiry_ = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
+    lost_addresses_expiry_ = std::chrono::steady_clock::now() + rpc::kRecoveryTimeout;
   }
   pb::MemberReport reply = report_;
-  reply.set_is_proposal_accepted(request.has_seed_proposal() &&
-                                 accept_proposal(request.seed_proposal()));
-  reply.set_seed_term(seed_term_);
+  reply.set_is_proposal_accepted(request.has_bootstrap_proposal() &&
+                                 accept_proposal(request.bootstrap_proposal()));
+  reply.set_bootstrap_term(bootstrap_term_);
   if (log_entries_ && request.has_log_page_request() &&
       request.log_page_request().stop_nonce() == report_.stop_nonce()) {
     *reply.mutable_log_page() =

@@ -13,13 +13,7 @@ namespace spotps::etcd {
 
 using SharedEntries = std::shared_ptr<const std::vector<KeyValue>>;
 
-// What `spotps recover` has declared.
-struct LossDeclaration {
-  std::set<std::string> machine_addresses;  // Coordinators that no longer run.
-  std::set<std::string> log_addresses;      // Those, and running ones whose logs are gone.
-};
-
-// Answers each MembershipRequest with the last published report, and keeps the seed term.
+// Answers each MembershipRequest with the last published report, and keeps the bootstrap term.
 class MembershipService final : private net::TransportHandler {
  public:
   static Result<std::unique_ptr<MembershipService>> start(net::EventLoop& loop,
@@ -35,12 +29,12 @@ class MembershipService final : private net::TransportHandler {
   void publish_start_error(std::string error);
   std::string get_start_error() const;
 
-  // Thread-safe.
-  LossDeclaration get_declared_losses() const;
+  // Thread-safe. Returns what `spotps recover` has declared.
+  std::set<std::string> get_lost_addresses() const;
 
-  // Thread-safe. raise_seed_term is durable, and returns kUnavailable unless term is higher.
-  uint64_t get_seed_term() const;
-  Status raise_seed_term(uint64_t term);
+  // Thread-safe. raise_bootstrap_term is durable, and returns kUnavailable unless term is higher.
+  uint64_t get_bootstrap_term() const;
+  Status raise_bootstrap_term(uint64_t term);
 
  private:
   MembershipService() = default;
@@ -50,17 +44,17 @@ class MembershipService final : private net::TransportHandler {
 
   // These require mutex_.
   pb::MemberReport answer_request(const pb::MembershipRequest& request);
-  bool accept_proposal(const pb::SeedProposal& proposal);
-  Status store_seed_term(uint64_t term);
+  bool accept_proposal(const pb::BootstrapProposal& proposal);
+  Status store_bootstrap_term(uint64_t term);
 
   std::string data_directory_;
   std::unique_ptr<net::TcpTransport> transport_;
   mutable std::mutex mutex_;
   pb::MemberReport report_;
   SharedEntries log_entries_;
-  uint64_t seed_term_ = 0;
-  LossDeclaration declared_losses_;
-  base::TimePoint declaration_expiry_;
+  uint64_t bootstrap_term_ = 0;
+  std::set<std::string> lost_addresses_;
+  base::TimePoint lost_addresses_expiry_;
 };
 
 // For a command that does not repeat its request. It allows for two silent name servers.

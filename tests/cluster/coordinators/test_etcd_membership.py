@@ -11,8 +11,9 @@ import time
 
 import pytest
 
-from coordinator_group import (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, CoordinatorGroup,
-                               find_recover_command, offset_address, run_etcdctl)
+from coordinator_faults import read_values
+from coordinator_group import (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET, VOTER_KEY_PREFIX,
+                               CoordinatorGroup, find_recover_command, offset_address, run_etcdctl)
 from harness import (FIXTURE_DIRECTORY, allocate_loopback_host, is_running, pause_processes,
                      run_spotps, wait_until)
 from integer_job import make_job_arguments
@@ -130,7 +131,7 @@ def test_all_logs_are_compared_after_tls_is_turned_off(start_spotps, tmp_path):
     group.kill(0, 1, 2)
     group.start(0, 1, 2)
     group.wait_for_voters()
-    assert any("the freshest of 3 logs" in process.read_log() for process in group.processes)
+    assert any("the latest of 3 logs" in process.read_log() for process in group.processes)
 
 
 @pytest.mark.parametrize("erased_indexes", [[], [0], [1]])
@@ -391,14 +392,14 @@ def test_superseded_seed_is_not_joined(group, tmp_path, monkeypatch):
     for index in other_indexes:
         group.wait_for_log_line(index, WAIT_MESSAGE)
     group.processes[seed_index].send_signal(signal.SIGCONT)
-    group.wait_for_log_line(seed_index, "a later etcd seed was proposed")
+    group.wait_for_log_line(seed_index, "a later etcd bootstrap was proposed")
     # Its coordinator cannot join, so it restarts without the script.
     group.kill(seed_index)
     group.start(seed_index)
     group.check_keys()
 
 
-def test_recover_removes_the_learner_of_a_lost_machine(group):
+def test_learner_of_a_lost_machine_is_revoked_and_removed(group):
     group.kill(2)
     group.write_keys(0)
     member_ids = {member["name"]: member["ID"]
@@ -409,12 +410,32 @@ def test_recover_removes_the_learner_of_a_lost_machine(group):
     group.processes[1].send_signal(signal.SIGSTOP)
     assert group.run_etcdctl(0, "member", "remove", f"{member_ids[group.addresses[1]]:x}")
     group.kill(1)
-    wait_until(lambda: group.run_etcdctl(0, "member", "add", "lost", "--learner", "--peer-urls",
-                                         peer_url))
+    learner = wait_until(lambda: group.run_etcdctl(0, "member", "add", "lost", "--learner",
+                                                   "--peer-urls", peer_url))["member"]
     group.start(1)
-    group.wait_for_log_line(1, "is joining first")
-    run_spotps("recover", "--coordinators", group.address_list, "--lost", group.addresses[2])
     group.check_keys((0, 1))
+    assert read_values(group, 0, VOTER_KEY_PREFIX + peer_url) == [
+        f"joining {learner['ID']} revoked".encode()]
+    group.start(2)
+    group.check_keys()
+
+
+def test_revoked_learner_never_registers_although_it_is_promoted(group, tmp_path, monkeypatch):
+    def find_learner_id():
+        members = (group.run_etcdctl(1, "member", "list") or {}).get("members", [])
+        return next((member["ID"] for member in members if member.get("isLearner")), None)
+
+    key = VOTER_KEY_PREFIX + "http://" + offset_address(group.addresses[0], ETCD_PEER_PORT_OFFSET)
+    block_path = install_blocking_etcd(monkeypatch, tmp_path)
+    group.kill(0)
+    group.write_keys(1)
+    group.start(0)
+    learner_id = wait_until(find_learner_id, "member 0 is being replaced")
+    wait_until(lambda: group.run_etcdctl(1, "put", key, f"joining {learner_id} revoked"))
+    block_path.unlink()
+    assert group.wait_for_voters()[0] != learner_id
+    assert f"is removing the etcd member {learner_id:x}" in group.processes[0].read_log()
+    group.check_keys()
 
 
 def test_job_continues_after_kills_during_recovery(start_train):
@@ -444,7 +465,6 @@ def test_job_continues_after_kills_during_recovery(start_train):
     train.wait_for_commits(100)
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/dead-learner-blocks-recovery.md")
 def test_recovery_continues_without_a_coordinator_that_dies_as_a_learner(group):
     def list_member_directories(index):
         return set(group.data_directories[index].glob("etcd/member-*"))

@@ -94,8 +94,6 @@ def test_coordinator_rejoins_once_lookups_succeed_again(stopped_coordinator, tmp
     wait_until(is_member_ready, "the member rejoins")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the member that cannot join remains etcd's only learner")
 def test_recovery_continues_without_a_member_whose_lookups_fail(start_spotps, tmp_path,
                                                                 monkeypatch):
     monkeypatch.setenv("LD_PRELOAD", str(SPOTPS_BINARY.parent / "libdns_faults.so"))

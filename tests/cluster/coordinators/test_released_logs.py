@@ -61,7 +61,7 @@ def test_job_with_a_truncated_log_finishes(start_spotps, tmp_path, release):
     submitter.wait_for_success()
     assert "resuming" in submitter.read_log()
     check_job_result(tmp_path / "out", CLOCK_COUNT, PARTITION_COUNT)
-    assert any("the freshest of 3 logs" in process.read_log() for process in group.processes)
+    assert any("the latest of 3 logs" in process.read_log() for process in group.processes)
 
 
 def test_provisional_branch_does_not_supersede_returning_disks(start_spotps, tmp_path):

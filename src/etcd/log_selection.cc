@@ -1,4 +1,4 @@
-#include "etcd/seed_selection.h"
+#include "etcd/log_selection.h"
 
 #include <fmt/ranges.h>
 
@@ -39,9 +39,10 @@ bool lacks_unaccepted_writes(const pb::MembershipRecords& records, const pb::Log
 // whose writes are flushed includes every write that was acknowledged without a flush.
 // The write count precedes the revision, which has no checksum.
 std::tuple<uint64_t, uint64_t, uint64_t, uint64_t> get_log_position(const pb::LogSummary& log) {
-  const uint64_t seed_term = log.records().seed_term();
-  if (!log.has_legacy_log_end()) return {seed_term, UINT64_MAX, log.write_count(), log.revision()};
-  return {seed_term, log.legacy_log_end().term(), log.legacy_log_end().index(), 0};
+  const uint64_t bootstrap_term = log.records().bootstrap_term();
+  if (!log.has_legacy_log_end())
+    return {bootstrap_term, UINT64_MAX, log.write_count(), log.revision()};
+  return {bootstrap_term, log.legacy_log_end().term(), log.legacy_log_end().index(), 0};
 }
 
 void restore_lineages(MemberReports& reports) {
@@ -53,7 +54,7 @@ void restore_lineages(MemberReports& reports) {
       const pb::LogSummary& log = other_report.log();
       if (!log.records().lineage().empty() &&
           log.records().cluster_id() == copy.records().cluster_id() &&
-          log.records().seed_term() < copy.records().seed_term() &&
+          log.records().bootstrap_term() < copy.records().bootstrap_term() &&
           log.write_count() <= copy.write_count() &&
           (source == nullptr || get_log_position(log) > get_log_position(*source))) {
         source = &log;
@@ -66,18 +67,18 @@ void restore_lineages(MemberReports& reports) {
   }
 }
 
-Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap) {
+Result<std::string> select_latest_log(const MemberReports& reports, bool may_create_cluster) {
   std::map<uint64_t, int> log_counts;  // By cluster ID.
   for (const auto& [address, report] : reports) {
     if (!report.is_inspected()) {
       return make_error(ErrorCode::kUnavailable, "{} has not inspected its etcd log", address);
     }
     if (report.has_log()) ++log_counts[report.log().records().cluster_id()];
-    if (report.has_corrupt_log()) may_bootstrap = false;
+    if (report.has_corrupt_log()) may_create_cluster = false;
   }
   RETURN_IF_ERROR(check_unreadable_logs(reports));
   if (log_counts.empty()) {
-    if (may_bootstrap) return reports.begin()->first;
+    if (may_create_cluster) return reports.begin()->first;
     return make_error(ErrorCode::kDataLoss, "no coordinator has an intact etcd log");
   }
   // Positions in the logs of different clusters are not comparable.
@@ -88,39 +89,40 @@ Result<std::string> select_seed(const MemberReports& reports, bool may_bootstrap
                       "those that are out of date",
                       log_counts.size());
   }
-  const auto get_freshness = [&log_counts](const auto& entry) {
+  const auto get_rank = [&log_counts](const auto& entry) {
     const pb::LogSummary& log = entry.second.log();
     return std::pair(entry.second.has_log() ? log_counts.at(log.records().cluster_id()) : 0,
                      get_log_position(log));
   };
-  const auto& [seed, seed_report] = *std::ranges::max_element(reports, {}, get_freshness);
-  const pb::MembershipRecords& seed_records = seed_report.log().records();
+  const auto& [selected_address, latest_report] = *std::ranges::max_element(reports, {}, get_rank);
+  const pb::MembershipRecords& latest_records = latest_report.log().records();
   for (const auto& [address, report] : reports) {
     const pb::MembershipRecords& records = report.log().records();
-    if (!report.has_log() || records.cluster_id() != seed_records.cluster_id()) continue;
-    if (continues_history(seed_records, records) &&
-        descends_from_last_writer(seed_records, report.log())) {
-      if (!lacks_unaccepted_writes(seed_records, report.log())) continue;
+    if (!report.has_log() || records.cluster_id() != latest_records.cluster_id()) continue;
+    if (continues_history(latest_records, records) &&
+        descends_from_last_writer(latest_records, report.log())) {
+      if (!lacks_unaccepted_writes(latest_records, report.log())) continue;
       return make_error(ErrorCode::kFailedPrecondition,
                         "the etcd logs have diverged: {} has {}, which lacks writes of {}. Start "
                         "each coordinator whose log is to be discarded with an empty directory",
-                        seed, describe_history(seed_records), address);
+                        selected_address, describe_history(latest_records), address);
     }
     return make_error(
         ErrorCode::kFailedPrecondition,
         "the etcd logs have diverged: {} has {}, and {} has {}. Start each "
         "coordinator that the last `spotps recover` declared lost, and that has not "
         "rejoined since, or whose disk is from before a restore, with an empty directory",
-        seed, describe_history(seed_records), address, describe_history(records));
+        selected_address, describe_history(latest_records), address, describe_history(records));
   }
-  return seed;
+  return selected_address;
 }
 
-std::string select_first_member(const MemberReports& reports, const std::string& freshest_address) {
+std::string select_first_member(const MemberReports& reports,
+                                const std::string& latest_log_address) {
   return std::ranges::min_element(reports, {},
                                   [&](const auto& entry) {
                                     return std::pair(entry.second.etcd_series(),
-                                                     entry.first != freshest_address);
+                                                     entry.first != latest_log_address);
                                   })
       ->first;
 }
@@ -137,9 +139,10 @@ Status check_log_majority(const MemberReports& reports,
   if (!is_minority_recovery(reports, coordinator_addresses.size())) return {};
   const auto& [holder, holder_report] =
       *std::ranges::find_if(reports, [](const auto& entry) { return entry.second.has_log(); });
-  // A sole voter is the majority of its cluster, unless a later seed has superseded that.
+  // A sole voter is the majority of its cluster, unless a later bootstrap has superseded that.
   const pb::LogSummary& log = holder_report.log();
-  if (log.is_sole_voter() && compute_seed_term(reports) == log.records().seed_term() + 1) return {};
+  if (log.is_sole_voter() && compute_bootstrap_term(reports) == log.records().bootstrap_term() + 1)
+    return {};
 
   std::vector<std::string> other_addresses = coordinator_addresses;
   std::erase(other_addresses, holder);
@@ -163,10 +166,11 @@ Status check_log_majority(const MemberReports& reports,
       uses_credentials ? " --credentials OPERATOR_CREDENTIALS" : "");
 }
 
-uint64_t compute_seed_term(const MemberReports& reports) {
+uint64_t compute_bootstrap_term(const MemberReports& reports) {
   uint64_t highest_term = 0;
   for (const auto& [address, report] : reports) {
-    highest_term = std::max({highest_term, report.seed_term(), report.log().records().seed_term()});
+    highest_term =
+        std::max({highest_term, report.bootstrap_term(), report.log().records().bootstrap_term()});
   }
   return highest_term + 1;
 }

@@ -1,4 +1,4 @@
-#include "etcd/seed_selection.h"
+#include "etcd/log_selection.h"
 
 #include <gtest/gtest.h>
 
@@ -13,10 +13,11 @@ pb::MemberReport make_empty_report() {
   return report;
 }
 
-pb::MemberReport make_log_report(uint64_t seed_term, int64_t revision, uint64_t cluster_id = 7) {
+pb::MemberReport make_log_report(uint64_t bootstrap_term, int64_t revision,
+                                 uint64_t cluster_id = 7) {
   pb::MemberReport report = make_empty_report();
   report.mutable_log()->mutable_records()->set_cluster_id(cluster_id);
-  report.mutable_log()->mutable_records()->set_seed_term(seed_term);
+  report.mutable_log()->mutable_records()->set_bootstrap_term(bootstrap_term);
   report.mutable_log()->set_revision(revision);
   return report;
 }
@@ -28,40 +29,40 @@ pb::MemberReport make_legacy_report(uint64_t raft_term, uint64_t last_index) {
   return report;
 }
 
-pb::MemberReport make_branch_report(uint64_t seed_term, uint64_t branch_term, uint64_t nonce) {
-  pb::MemberReport report = make_log_report(seed_term, 5);
+pb::MemberReport make_branch_report(uint64_t bootstrap_term, uint64_t branch_term, uint64_t nonce) {
+  pb::MemberReport report = make_log_report(bootstrap_term, 5);
   pb::HistoryBranch& branch = *report.mutable_log()->mutable_records()->add_branches();
-  branch.set_seed_term(branch_term);
+  branch.set_bootstrap_term(branch_term);
   branch.set_nonce(nonce);
   return report;
 }
 
-// Returns the log of a seed that has imported source, and then made write_count writes.
-pb::MemberReport make_seeded_report(const pb::MemberReport& source, uint64_t seed_term,
-                                    uint64_t nonce, uint64_t write_count) {
-  pb::MemberReport report = make_log_report(seed_term, 5);
+// Returns the log of a bootstrap that has imported source, and then made write_count writes.
+pb::MemberReport make_bootstrapped_report(const pb::MemberReport& source, uint64_t bootstrap_term,
+                                          uint64_t nonce, uint64_t write_count) {
+  pb::MemberReport report = make_log_report(bootstrap_term, 5);
   pb::LogSummary& log = *report.mutable_log();
-  log.mutable_records()->set_seed_nonce(nonce);
+  log.mutable_records()->set_bootstrap_nonce(nonce);
   extend_lineage(source.log(), *log.mutable_records());
   log.set_write_count(source.log().write_count() + write_count);
   return report;
 }
 
-TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
+TEST(SelectLatestLogTest, SelectsTheLatestLogOrRefuses) {
   const pb::MemberReport empty = make_empty_report();
   pb::MemberReport corrupt = empty;
   corrupt.set_has_corrupt_log(true);
-  const pb::MemberReport backup = make_seeded_report(empty, 0, 1, 10);
-  const pb::MemberReport restored = make_seeded_report(backup, 1, 2, 3);
+  const pb::MemberReport backup = make_bootstrapped_report(empty, 0, 1, 10);
+  const pb::MemberReport restored = make_bootstrapped_report(backup, 1, 2, 3);
   const struct {
     const char* name;
     pb::MemberReport a, b, c;
-    std::string expected_seed;  // Empty for an error.
+    std::string expected_address;  // Empty for an error.
   } test_cases[] = {
       {"first start", empty, empty, empty, "a"},
       {"one log", empty, empty, make_log_report(2, 9), "c"},
       {"longest log", make_log_report(2, 8), make_log_report(2, 9), empty, "b"},
-      {"seed term before revision", make_log_report(2, 99), empty, make_log_report(3, 9), "c"},
+      {"bootstrap term before revision", make_log_report(2, 99), empty, make_log_report(3, 9), "c"},
       {"longest legacy log", make_legacy_report(4, 8), make_legacy_report(4, 9), empty, "b"},
       {"legacy log of a deposed leader", make_legacy_report(4, 99), make_legacy_report(5, 9), empty,
        "b"},
@@ -77,35 +78,40 @@ TEST(SelectSeedTest, SelectsTheFreshestLogOrRefuses) {
       {"disks from before a branch", make_log_report(2, 99), make_log_report(2, 99),
        make_branch_report(3, 3, 1), "c"},
       {"one branch", make_branch_report(3, 3, 1), make_branch_report(4, 3, 1), empty, "b"},
-      {"a branch missed a seed", make_log_report(3, 99), empty, make_branch_report(3, 3, 1), ""},
-      {"a seed missed a branch", make_log_report(4, 9), empty, make_branch_report(3, 3, 1), ""},
-      {"ancestor", make_seeded_report(empty, 0, 1, 99), restored, empty, "b"},
-      {"repeated seed term", make_seeded_report(backup, 1, 3, 99), restored, restored, ""},
-      {"higher term before a restore", make_seeded_report(backup, 5, 3, 1), restored, restored, ""},
-      {"inherited writes", make_seeded_report(backup, 5, 3, 1),
-       make_seeded_report(restored, 2, 4, 0), empty, ""},
-      {"abandoned seed", make_seeded_report(backup, 1, 3, 0), make_seeded_report(backup, 2, 4, 1),
-       empty, "b"},
+      {"a branch missed a bootstrap", make_log_report(3, 99), empty, make_branch_report(3, 3, 1),
+       ""},
+      {"a bootstrap missed a branch", make_log_report(4, 9), empty, make_branch_report(3, 3, 1),
+       ""},
+      {"ancestor", make_bootstrapped_report(empty, 0, 1, 99), restored, empty, "b"},
+      {"repeated bootstrap term", make_bootstrapped_report(backup, 1, 3, 99), restored, restored,
+       ""},
+      {"higher term before a restore", make_bootstrapped_report(backup, 5, 3, 1), restored,
+       restored, ""},
+      {"inherited writes", make_bootstrapped_report(backup, 5, 3, 1),
+       make_bootstrapped_report(restored, 2, 4, 0), empty, ""},
+      {"abandoned bootstrap", make_bootstrapped_report(backup, 1, 3, 0),
+       make_bootstrapped_report(backup, 2, 4, 1), empty, "b"},
       {"two branches", make_branch_report(4, 3, 2), empty, make_branch_report(3, 3, 1), ""},
   };
   for (const auto& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
-    const Result<std::string> seed =
-        select_seed({{"a", test_case.a}, {"b", test_case.b}, {"c", test_case.c}}, true);
-    EXPECT_EQ(seed.ok() ? *seed : "", test_case.expected_seed);
+    const Result<std::string> selected_address =
+        select_latest_log({{"a", test_case.a}, {"b", test_case.b}, {"c", test_case.c}}, true);
+    EXPECT_EQ(selected_address.ok() ? *selected_address : "", test_case.expected_address);
   }
 }
 
-TEST(SelectSeedTest, BranchOfRelease040DoesNotSupersedeALongerLog) {
+TEST(SelectLatestLogTest, BranchOfRelease040DoesNotSupersedeALongerLog) {
   for (const uint64_t returning_write_count : {9, 10, 11}) {
     pb::MemberReport branch = make_branch_report(3, 3, 1);
     pb::HistoryBranch& record = *branch.mutable_log()->mutable_records()->mutable_branches(0);
     record.mutable_origin()->set_write_count(10);
     pb::MemberReport returning = make_log_report(2, 9);
     returning.mutable_log()->set_write_count(returning_write_count);
-    const Result<std::string> seed =
-        select_seed({{"a", returning}, {"b", branch}, {"c", returning}}, true);
-    EXPECT_EQ(seed.ok() ? *seed : "", returning_write_count > 10 ? "" : "b");
+    const Result<std::string> selected_address =
+        select_latest_log({{"a", returning}, {"b", branch}, {"c", returning}}, true);
+    EXPECT_EQ(selected_address.ok() ? *selected_address : "",
+              returning_write_count > 10 ? "" : "b");
   }
 }
 
@@ -132,29 +138,31 @@ TEST(CheckLogMajorityTest, OneLogRequiresThatBothOthersAreDeclaredLost) {
   }
 }
 
-TEST(CheckLogMajorityTest, SoleVoterIsAMajorityUntilALaterSeedIsAccepted) {
+TEST(CheckLogMajorityTest, SoleVoterIsAMajorityUntilALaterBootstrapIsAccepted) {
   MemberReports reports = {
       {"a", make_log_report(2, 9)}, {"b", make_empty_report()}, {"c", make_empty_report()}};
   reports["a"].mutable_log()->set_is_sole_voter(true);
-  reports["c"].set_seed_term(2);
+  reports["c"].set_bootstrap_term(2);
   EXPECT_TRUE(check_log_majority(reports, {"a", "b", "c"}, {}, false).ok());
-  reports["c"].set_seed_term(3);
+  reports["c"].set_bootstrap_term(3);
   EXPECT_FALSE(check_log_majority(reports, {"a", "b", "c"}, {}, false).ok());
 }
 
-TEST(SelectSeedTest, SeedsThatNoPeerHasJoinedDoNotMakeLogsDiverge) {
-  const pb::MemberReport peer = make_seeded_report(make_empty_report(), 0, 1, 10);
+TEST(SelectLatestLogTest, BootstrapsThatNoPeerHasJoinedDoNotMakeLogsDiverge) {
+  const pb::MemberReport peer = make_bootstrapped_report(make_empty_report(), 0, 1, 10);
   pb::MemberReport latest = peer;
   for (uint64_t term = 1; term <= 200; ++term) {
-    latest = make_seeded_report(latest, term, 1 + term, 0);
+    latest = make_bootstrapped_report(latest, term, 1 + term, 0);
   }
   EXPECT_EQ(latest.log().records().lineage_size(), 64);
-  const Result<std::string> seed = select_seed({{"a", peer}, {"b", latest}, {"c", peer}}, true);
-  EXPECT_EQ(seed.ok() ? *seed : seed.status().message(), "b");
+  const Result<std::string> selected_address =
+      select_latest_log({{"a", peer}, {"b", latest}, {"c", peer}}, true);
+  EXPECT_EQ(selected_address.ok() ? *selected_address : selected_address.status().message(), "b");
 }
 
-TEST(SelectSeedTest, NeverBootstrapsWithoutEveryCoordinator) {
-  EXPECT_EQ(select_seed({{"a", make_empty_report()}}, false).status().code(), ErrorCode::kDataLoss);
+TEST(SelectLatestLogTest, NeverCreatesAClusterWithoutEveryCoordinator) {
+  EXPECT_EQ(select_latest_log({{"a", make_empty_report()}}, false).status().code(),
+            ErrorCode::kDataLoss);
 }
 
 }  // namespace
