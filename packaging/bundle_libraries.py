@@ -16,6 +16,8 @@ from pathlib import Path
 RUNTIME_PATTERN = re.compile(r"(ld-linux.*|lib(c|m|dl|rt|pthread|resolv|gcc_s|stdc\+\+))\.so")
 # spotps loads it with dlopen, by this name.
 CURL_NAME = "libcurl.so.4"
+# spotps loads it with dlopen too, but by the name of its copy.
+ONEDNN_NAME = "libdnnl.so.2"
 # std::condition_variable::wait, whose new version differs only in permitting pthread_cancel.
 WAIT_SYMBOL = "_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE"
 NEW_WAIT_VERSION = "GLIBCXX_3.4.30"
@@ -72,9 +74,10 @@ def bundle_libraries(package_directory: Path) -> None:
     shutil.rmtree(library_directory, ignore_errors=True)
     (library_directory / "licenses").mkdir(parents=True)
     paths = [path for path in package_directory.rglob("*") if path.is_file() and is_elf_file(path)]
-    sources = {CURL_NAME: Path(read_output("c++", f"-print-file-name={CURL_NAME}")).resolve()}
+    sources = {name: Path(read_output("c++", f"-print-file-name={name}")).resolve()
+               for name in (CURL_NAME, ONEDNN_NAME)}
     # The Parquet module has its own libraries, and shares only OpenSSL and libcurl.
-    for path in [sources[CURL_NAME], *(path for path in paths if path.parent.name != "parquet")]:
+    for path in [*sources.values(), *(path for path in paths if path.parent.name != "parquet")]:
         sources.update(find_dependencies(path))
     new_names = {name: name if name == CURL_NAME else name.replace(".so", "-spotps.so", 1)
                  for name in sources}

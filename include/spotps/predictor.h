@@ -17,7 +17,7 @@ namespace models {
 class StoredModel;
 }  // namespace models
 
-// Scores rows of raw values with an lr, fm or mf model, as `spotps predict` scores a file.
+// Scores rows of raw values with an lr, fm, mf or dcn model, as `spotps predict` scores a file.
 // Thread-safe. Copies share the model, which no later change of its files affects.
 class Predictor {
  public:
@@ -26,7 +26,9 @@ class Predictor {
       std::variant<std::monostate, std::string_view, bool, int64_t, uint64_t, float, double>;
 
   struct Cell {
-    std::string_view column;  // In any letter case. For a model of LIBSVM input, a decimal index.
+    // In any letter case. For a model of LIBSVM input, a decimal index; FIELD:INDEX for a dcn model
+    // of libffm input.
+    std::string_view column;
     Value value = {};
     std::span<const Value> elements = {};  // Of a list, in place of value.
     // The text is that of a decimal type, and has a point whatever the model's --decimal-separator.

@@ -72,7 +72,7 @@ def convert_scalar(value: Any) -> Any:
 
 
 class Predictor:
-    """Scores rows with an lr, fm or mf model, as `spotps predict` scores a file. Thread-safe.
+    """Scores rows with a built-in model, as `spotps predict` scores a file. Thread-safe.
 
     It holds a private copy of the model, and so does its pickle.
     """

@@ -32,8 +32,15 @@ class OptionGroup {
 };
 
 void add_model_options(OptionGroup group, submit::JobOptions& options) {
-  group.add("--model", options.model, "lr, fm, mf, integer or custom")->capture_default_str();
+  group.add("--model", options.model, "lr, fm, mf, dcn, integer or custom")->capture_default_str();
   group.add_count("--factors", options.factor_count, "fm, mf: factors per feature [16]");
+  group.add_count("--embedding-dimension", options.shape.embedding_dimension,
+                  "dcn: values per feature [16]");
+  group.add_count("--cross-layers", options.shape.cross_layer_count,
+                  "dcn: cross layers; 0 gives a plain MLP [3]");
+  group.add_count("--cross-rank", options.shape.cross_rank, "dcn: rank of a cross layer [64]");
+  group.add("--hidden-units", options.shape.hidden_units, "dcn: widths of the MLP [512,256,128]")
+      ->type_name("N,...");
   group.add_count("--epochs", options.epoch_count,
                   "Passes over the input [1; mf: searched, up to 20]");
   static const std::map<std::string, submit::RowOrder> kOrders = {
@@ -43,7 +50,9 @@ void add_model_options(OptionGroup group, submit::JobOptions& options) {
       ->type_name("TEXT");
   group.add("--optimizer", options.optimizer, "damped-adagrad (default), ftrl, adagrad or sgd");
   group.add("--learning-rate", options.learning_rate,
-            "Learning rate of the linear weights [searched]");
+            "Learning rate of the linear weights [searched], or of dcn's embeddings [0.1]");
+  group.add("--dense-learning-rate", options.dense_learning_rate,
+            "dcn: learning rate of the dense layers [1.5]");
   group.add("--factor-learning-rate", options.factor_learning_rate,
             "fm, mf: learning rate of the factors [searched]");
   group.add("--factor-decay", options.factor_decay,

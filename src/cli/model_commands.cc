@@ -49,6 +49,7 @@ Status score_input(const PredictOptions& options) {
   };
   const models::ModelScorer scorer(model);
   data::InputOptions input = options.input;
+  input.uses_field_indexes = scorer.uses_fields();
   input.weight_detection = scorer.make_weight_detection();
   ASSIGN_OR_RETURN(
       const pb::Manifest manifest,

@@ -54,12 +54,18 @@ class AttemptThreads {
   }
 
  private:
+  // One more attempt than the job's limit can wait for its pull while the others compute.
+  uint32_t get_max_attempt_count() const {
+    const uint32_t depth = spec_.scheduling().max_pipeline_depth();
+    return depth > 0 ? depth + 1 : max_thread_count_;
+  }
+
   // A thread counts as idle from its creation.
   std::optional<Unit> wait_for_unit(bool is_first_wait) {
     if (!is_first_wait) ++idle_thread_count_;
     std::optional<Unit> unit = worker_.next_unit();
     const std::lock_guard lock(mutex_);
-    if (unit && --idle_thread_count_ == 0 && thread_count_ < max_thread_count_) {
+    if (unit && --idle_thread_count_ == 0 && thread_count_ < get_max_attempt_count()) {
       ++thread_count_;
       ++idle_thread_count_;
       threads_.submit([this] {

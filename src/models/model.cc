@@ -4,6 +4,11 @@
 #include <cmath>
 
 #include "models/custom/examples_builder.h"
+#include "models/dcn/dense_layout.h"
+#include "models/dcn/planner.h"
+#include "models/dcn/run.h"
+#include "models/dcn/scorer.h"
+#include "models/dcn/trainer.h"
 #include "models/predictor.h"
 #include "models/training/integer_trainer.h"
 #include "models/training/weight_trainer.h"
@@ -80,7 +85,7 @@ class PredictiveModel : public Model {
   bool has_factors_;
 };
 
-class ClickModel final : public PredictiveModel {
+class ClickModel : public PredictiveModel {
  public:
   using PredictiveModel::PredictiveModel;
 
@@ -92,6 +97,42 @@ class ClickModel final : public PredictiveModel {
     constexpr double kMinProbability = 1e-7;  // About the resolution of a float32 near 1.
     const double probability = std::clamp(prediction, kMinProbability, 1 - kMinProbability);
     return -label * std::log(probability) - (1 - label) * std::log1p(-probability);
+  }
+};
+
+class DcnModel final : public ClickModel {
+ public:
+  DcnModel() : ClickModel(/*has_factors=*/false) {}
+
+  bool uses_fields() const override { return true; }
+  bool needs_input_fields(const pb::ModelSettings& settings) const override {
+    return settings.dcn().field_source() == pb::FIELDS_FROM_INPUT;
+  }
+  bool has_network() const override { return true; }
+  std::unique_ptr<RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
+                                               const pb::Workload& workload) const override {
+    return dcn::make_run_builder(workload);
+  }
+  Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& spec,
+                                                    const pb::Workload& workload) const override {
+    return dcn::make_trainer(spec, workload);
+  }
+  uint32_t get_row_dimension(const pb::ModelSettings& settings) const override {
+    return settings.dcn().embedding_dimension();
+  }
+  size_t count_dense_rows(const pb::ModelSettings& settings) const override {
+    return dcn::DenseLayout(settings.dcn()).get_row_count();
+  }
+  Status check_tables(const pb::ModelMetadata& metadata) const override {
+    return dcn::check_stored_model(metadata);
+  }
+  Status check_input(const pb::ModelSettings& settings,
+                     const pb::Manifest& manifest) const override {
+    return dcn::check_has_fields(settings.dcn(), manifest);
+  }
+  std::unique_ptr<Scorer> make_scorer(const pb::ModelSettings& settings,
+                                      std::span<const float> dense_rows) const override {
+    return dcn::make_scorer(settings.dcn(), dense_rows);
   }
 };
 
@@ -111,7 +152,7 @@ std::unique_ptr<RunBuilder> Model::make_run_builder(const pb::JobSpec& spec,
 
 Status Model::check_tables(const pb::ModelMetadata& metadata) const {
   return make_error(ErrorCode::kInvalidArgument,
-                    "a model of type {} makes no predictions; expected lr, fm or mf",
+                    "a model of type {} makes no predictions; expected lr, fm, mf or dcn",
                     metadata.model());
 }
 
@@ -126,6 +167,7 @@ const Model& get_model(pb::ModelKind kind) {
   static const ClickModel kLogisticRegression(/*has_factors=*/false);
   static const ClickModel kFactorizationMachine(/*has_factors=*/true);
   static const RatingModel kMatrixFactorization(/*has_factors=*/true);
+  static const DcnModel kDcn;
   switch (kind) {
     case pb::MODEL_INTEGER:
       return kInteger;
@@ -135,6 +177,8 @@ const Model& get_model(pb::ModelKind kind) {
       return kFactorizationMachine;
     case pb::MODEL_MF:
       return kMatrixFactorization;
+    case pb::MODEL_DCN:
+      return kDcn;
     default:
       return kCustom;
   }

@@ -18,6 +18,10 @@ class Model {
 
   // Whether readers must supply ExampleBatch::fields.
   virtual bool uses_fields() const { return false; }
+  // Whether a model with these settings reads them, and does not derive them from the keys.
+  virtual bool needs_input_fields(const pb::ModelSettings& /*settings*/) const {
+    return uses_fields();
+  }
   data::ReaderOptions get_reader_options() const { return {.includes_fields = uses_fields()}; }
 
   // workload must outlive the results of these two.

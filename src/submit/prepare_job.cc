@@ -54,15 +54,18 @@ Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const p
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   if (workload.model().kind() == pb::MODEL_INTEGER || !workload.has_manifest()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--model is {}; expected lr, fm, mf, or custom with --data", spec.model());
+                      "--model is {}; expected lr, fm, mf, dcn, or custom with --data",
+                      spec.model());
   }
-  return models::make_model_manifest(models::get_model_schema(workload),
-                                     {.locations = options.validation_paths,
-                                      .label_type = workload.manifest().label_type(),
-                                      .max_bad_row_count = spec.max_bad_row_count(),
-                                      .keeps_location_order = true,
-                                      .listing_filter = make_output_filter(options)},
-                                     get_validation_scratch_directory(options));
+  return models::make_model_manifest(
+      models::get_model_schema(workload),
+      {.locations = options.validation_paths,
+       .label_type = workload.manifest().label_type(),
+       .max_bad_row_count = spec.max_bad_row_count(),
+       .uses_field_indexes = models::get_model(workload.model().kind()).has_network(),
+       .keeps_location_order = true,
+       .listing_filter = make_output_filter(options)},
+      get_validation_scratch_directory(options));
 }
 
 Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {

@@ -330,7 +330,7 @@ Status validate_quality_limits(const QualityLimits& limits, const pb::JobSpec& s
       spec.model() == "dcn")
     return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "--max-calibration-error requires --model lr or fm, not {}", spec.model());
+                    "--max-calibration-error requires --model lr, fm or dcn, not {}", spec.model());
 }
 
 }  // namespace spotps::submit

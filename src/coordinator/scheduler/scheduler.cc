@@ -121,6 +121,9 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
   if (!worker.is_loader) {
     // Emulated compute takes one run at a time, whatever a worker says before it knows the job.
     if (emulated_time_ > base::Duration{0}) worker.pipeline_depth = 1;
+    if (spec_.max_pipeline_depth() > 0) {
+      worker.pipeline_depth = std::min(worker.pipeline_depth, spec_.max_pipeline_depth());
+    }
     ++trainer_count_;
     if (hello.term() != 0) record_rejoin(hello);
     slot_count_ += worker.pipeline_depth;

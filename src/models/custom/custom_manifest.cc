@@ -95,8 +95,8 @@ Result<uint32_t> get_field_count(const pb::Manifest& manifest) {
   }
   return Status(
       ErrorCode::kInvalidArgument,
-      "a binary input file has format version 1, which lacks the fields that a custom model "
-      "gets; convert its text again");
+      "a binary input file has format version 1, which lacks the fields that dcn and custom "
+      "models need; convert its text again");
 }
 
 void include_libffm_fields(uint32_t field_count, pb::Workload& workload) {

@@ -31,6 +31,21 @@ Status add_indexed_feature(uint64_t index, const NamedRowEncoder::Cell& cell,
   return {};
 }
 
+// For a model that needs the fields of libffm.
+Status add_libffm_feature(const NamedRowEncoder::Cell& cell, data::BatchBuilder& builder) {
+  const size_t colon_index = cell.column.find(':');
+  const auto field = data::parse_feature_index(cell.column.substr(0, colon_index));
+  const auto index = data::parse_feature_index(cell.column.substr(colon_index + 1));
+  if (colon_index == std::string_view::npos || !index || !field || *field > UINT16_MAX) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "column is {}; a dcn model of libffm input expects FIELD:INDEX",
+                      data::quote_text(cell.column));
+  }
+  RETURN_IF_ERROR(add_indexed_feature(*index, cell, builder));
+  builder.assign_field(*field);
+  return {};
+}
+
 // Reading version 0 does not list the columns that only later training files had.
 void add_unlisted_category(const NamedRowEncoder::Cell& cell, data::BatchBuilder& builder) {
   const std::string text = data::format_cell(cell.value);
@@ -144,8 +159,10 @@ Status NamedRowEncoder::add_row(std::span<const Cell> row, data::BatchBuilder& b
   encoder_.start_row();
   for (size_t cell_index = 0; cell_index < row.size(); ++cell_index) {
     const Cell& cell = row[cell_index];
-    if (const auto index =
-            accepts_indexes ? data::parse_feature_index(cell.column) : std::nullopt) {
+    if (format_ == pb::FORMAT_LIBSVM && builder.includes_fields()) {
+      RETURN_IF_ERROR(add_libffm_feature(cell, builder));
+    } else if (const auto index =
+                   accepts_indexes ? data::parse_feature_index(cell.column) : std::nullopt) {
       RETURN_IF_ERROR(add_indexed_feature(*index, cell, builder));
     } else if (const ResolvedName& name = resolve_name(cell_index, cell.column);
                name.column_index) {

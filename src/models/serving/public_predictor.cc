@@ -35,7 +35,8 @@ class Predictor::Model {
   std::unique_ptr<Workspace> take_workspace() {
     const std::lock_guard lock(mutex_);
     if (idle_workspaces_.empty())
-      return std::make_unique<Workspace>(Workspace{encoder_, data::BatchBuilder()});
+      return std::make_unique<Workspace>(
+          Workspace{encoder_, data::BatchBuilder({.includes_fields = scorer_.uses_fields()})});
     std::unique_ptr<Workspace> workspace = std::move(idle_workspaces_.back());
     idle_workspaces_.pop_back();
     return workspace;

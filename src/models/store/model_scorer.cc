@@ -50,7 +50,9 @@ pb::WeightDetection ModelScorer::make_weight_detection() const {
   return detection;
 }
 
-bool ModelScorer::uses_fields() const { return get_model(settings_.kind()).uses_fields(); }
+bool ModelScorer::uses_fields() const {
+  return get_model(settings_.kind()).needs_input_fields(settings_);
+}
 
 void ModelScorer::predict_batch(const data::ExampleBatch& batch,
                                 std::vector<float>& predictions) const {

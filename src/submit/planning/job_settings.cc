@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "data/input_files.h"
+#include "models/dcn/shape.h"
 #include "models/model.h"
 #include "protocol/identifiers.h"
 #include "protocol/table_spec.h"
@@ -25,12 +26,14 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   const Scope any = {true, ""};
   const Scope with_input = {has_input, "--data"};
   const Scope without_input = {!has_input, "a job without --data"};
-  const Scope predictive = {models::get_model(kind).is_predictive(), "--model lr, fm or mf"};
-  const Scope trained = {kind != pb::MODEL_INTEGER, "--model lr, fm, mf or custom"};
+  const Scope predictive = {models::get_model(kind).is_predictive(), "--model lr, fm, mf or dcn"};
+  const Scope trained = {kind != pb::MODEL_INTEGER, "--model lr, fm, mf, dcn or custom"};
+  const Scope network = {models::get_model(kind).has_network(), "--model dcn"};
   const Scope factorized = {models::get_model(kind).has_factors(), "--model fm or mf"};
   // An unset optimizer may be inherited from --init-model. plan_job checks that it is.
-  const Scope ftrl = {predictive.is_active && options.optimizer.value_or("ftrl") == "ftrl",
-                      "--optimizer ftrl"};
+  const Scope ftrl = {
+      predictive.is_active && !network.is_active && options.optimizer.value_or("ftrl") == "ftrl",
+      "--optimizer ftrl"};
   const Scope formula = {kind == pb::MODEL_INTEGER && !has_input, "--model integer without --data"};
   visit("seed", std::optional(options.seed), any, 0, UINT64_MAX);
   visit("staleness", std::optional(options.staleness_bound), any, 0, 1'000'000);
@@ -50,6 +53,11 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   visit("factors", options.factor_count, factorized, 1, models::kMaxFactorCount);
   visit("factor-learning-rate", options.factor_learning_rate, factorized, 1e-12, 1e6);
   visit("factor-decay", options.factor_decay, factorized, 0, 1e6);
+  visit("embedding-dimension", options.shape.embedding_dimension, network, 1,
+        models::dcn::kMaxEmbeddingDimension);
+  visit("cross-layers", options.shape.cross_layer_count, network, 0, models::dcn::kMaxLayerCount);
+  visit("cross-rank", options.shape.cross_rank, network, 1, models::dcn::kMaxLayerWidth);
+  visit("dense-learning-rate", options.dense_learning_rate, network, 1e-12, 1e6);
   visit("keys", options.key_count, formula, 1, UINT64_MAX);
   visit("keys-per-unit", options.keys_per_unit, formula, 1, 4'000'000);
 }
@@ -86,7 +94,10 @@ Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
   RETURN_IF_ERROR(require(is_custom || options.tables.empty(), "--table requires --model custom"));
   RETURN_IF_ERROR(
       require(!is_custom || !options.tables.empty(), "--model custom requires --table"));
-  RETURN_IF_ERROR(require(models::get_model(kind).is_predictive() || !options.optimizer,
+  const models::Model& model = models::get_model(kind);
+  RETURN_IF_ERROR(require(model.has_network() || !options.shape.hidden_units,
+                          "--hidden-units requires --model dcn"));
+  RETURN_IF_ERROR(require((model.is_predictive() && !model.has_network()) || !options.optimizer,
                           "--optimizer requires --model lr, fm or mf"));
   RETURN_IF_ERROR(require(has_input || !options.order, "--order requires --data"));
   if (!options.optimizer) return {};
@@ -117,7 +128,8 @@ Result<pb::ModelKind> validate_job_options(const JobOptions& options) {
   if (options.model != absl::AsciiStrToLower(options.model) ||
       !pb::ModelKind_Parse("MODEL_" + absl::AsciiStrToUpper(options.model), &kind)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--model is \"{}\"; expected lr, fm, mf, integer or custom", options.model);
+                      "--model is \"{}\"; expected lr, fm, mf, dcn, integer or custom",
+                      options.model);
   }
   RETURN_IF_ERROR(check_model_inputs(options, kind));
   RETURN_IF_ERROR(check_range("workers", options.worker_count, 0, 50'000));
@@ -145,6 +157,7 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
                          });
   if (options.order) settings["order"] = options.order == RowOrder::kTime ? "time" : "shuffle";
   if (options.optimizer) settings["optimizer"] = *options.optimizer;
+  if (options.shape.hidden_units) settings["hidden-units"] = *options.shape.hidden_units;
   if (!options.tables.empty()) settings["table"] = fmt::to_string(fmt::join(options.tables, " "));
   if (options.label_type) settings["label-type"] = pb::LabelType_Name(*options.label_type);
   if (options.disables_in_flight_limit) settings["no-in-flight-limit"] = "true";

@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "models/model.h"
+
 namespace spotps::submit {
 namespace {
 
@@ -24,6 +26,7 @@ void visit_model_options(JobOptions& options, Visitor visit) {
   visit("factors", options.factor_count);
   visit("factor-learning-rate", options.factor_learning_rate);
   visit("factor-decay", options.factor_decay);
+  visit("dense-learning-rate", options.dense_learning_rate);
   if (!options.input.locations.empty()) visit("label-type", options.label_type);
 }
 
@@ -48,7 +51,8 @@ void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>
 
 Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& options) {
   auto settings = model.job_settings();
-  if (model.tables().empty() || !model.tables(0).spec().blends_updates()) {
+  if (!models::get_model(model.model_settings().kind()).has_network() &&
+      (model.tables().empty() || !model.tables(0).spec().blends_updates())) {
     remove_legacy_rate_settings(settings);
   }
   if (!model.tables().empty()) {

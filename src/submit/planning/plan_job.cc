@@ -9,6 +9,7 @@
 #include "protocol/spec_version.h"
 #include "submit/planning/job_settings.h"
 #include "submit/planning/plan_custom_job.h"
+#include "submit/planning/plan_network_job.h"
 #include "submit/planning/plan_predictive_job.h"
 #include "submit/planning/plan_units.h"
 
@@ -60,6 +61,7 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
   const models::Model& model = models::get_model(workload.model().kind());
   data::InputOptions input = options.input;
   input.is_read_by_workers = true;
+  input.uses_field_indexes = model.uses_fields();
   input.label_type = model.get_label_type();
   ASSIGN_OR_RETURN(*workload.mutable_manifest(), data::make_manifest(input, scratch_directory));
   RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));
@@ -67,6 +69,7 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
     return plan_units(options, options.epoch_count.value_or(1),
                       options.order.value_or(RowOrder::kTime), workload, spec);
   }
+  if (model.has_network()) return plan_network_job(options, scratch_directory, workload, spec);
   RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec));
   // Shards set the order of a push's keys, and so its rounding. A sequential job must give the same
   // model on any fleet, and needs more shards only to hold a large --init-model.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "data/manifest.h"
+#include "models/dcn/shape_options.h"
 #include "protocol/job.pb.h"
 
 namespace spotps::submit {
@@ -45,7 +46,7 @@ struct JobOptions {
   std::optional<uint32_t> epoch_count;  // With input.
   std::optional<RowOrder> order;        // With input.
 
-  // lr, fm and mf.
+  // lr, fm, mf and dcn.
   std::vector<std::string> validation_locations;  // Scores the search's candidates.
   std::optional<InitialModel> initial_model;
   std::optional<std::string> optimizer;
@@ -59,6 +60,9 @@ struct JobOptions {
   std::optional<uint32_t> factor_count;
   std::optional<float> factor_learning_rate;
   std::optional<float> factor_decay;
+  // dcn.
+  models::dcn::ShapeOptions shape;
+  std::optional<float> dense_learning_rate;
 
   // integer without input.
   std::optional<uint64_t> key_count;

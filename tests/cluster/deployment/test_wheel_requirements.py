@@ -10,10 +10,10 @@ from pathlib import Path
 import pytest
 
 import spotps
-from harness import REPOSITORY_DIRECTORY, SPOTPS_BINARY
+from harness import FIXTURE_DIRECTORY, REPOSITORY_DIRECTORY, SPOTPS_BINARY
 
 GCC_11_VERSION = 29  # Of GLIBCXX_3.4.x.
-MODEL_DIRECTORY = REPOSITORY_DIRECTORY / "tests" / "cluster" / "models-v1" / "criteo-lr" / "model"
+MODEL_DIRECTORY = FIXTURE_DIRECTORY / "models-v1" / "criteo-lr" / "model"
 
 
 def get_libstdcxx_version(path):

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <dnnl.h>
+
+#include "base/errors.h"
+
+namespace spotps::models::dcn {
+
+#define SPOTPS_FOR_EACH_ONEDNN_FUNCTION(APPLY) APPLY(sgemm)
+
+// oneDNN's functions, without their dnnl_ prefix. The library is loaded at first use, because it
+// has 40 MB and only dcn needs it.
+struct OnednnLibrary {
+// NOLINTNEXTLINE(bugprone-macro-parentheses): name is declared here.
+#define SPOTPS_DECLARE_ONEDNN_FUNCTION(name) decltype(&dnnl_##name) name = nullptr;
+  SPOTPS_FOR_EACH_ONEDNN_FUNCTION(SPOTPS_DECLARE_ONEDNN_FUNCTION)
+#undef SPOTPS_DECLARE_ONEDNN_FUNCTION
+
+  // Of the OpenMP runtime that the library uses.
+  int (*omp_get_max_threads)() = nullptr;
+  void (*omp_set_num_threads)(int) = nullptr;
+};
+
+// Loads oneDNN once. Thread-safe.
+Status load_onednn();
+
+// Requires that load_onednn has succeeded.
+const OnednnLibrary& get_onednn();
+
+// While it exists, oneDNN computes this thread's calls on this thread alone. The process's other
+// users of OpenMP keep their setting.
+class SerialOnednnScope {
+ public:
+  SerialOnednnScope() : thread_count_(get_onednn().omp_get_max_threads()) {
+    get_onednn().omp_set_num_threads(1);
+  }
+  SerialOnednnScope(const SerialOnednnScope&) = delete;
+  SerialOnednnScope& operator=(const SerialOnednnScope&) = delete;
+  ~SerialOnednnScope() { get_onednn().omp_set_num_threads(thread_count_); }
+
+ private:
+  int thread_count_;
+};
+
+}  // namespace spotps::models::dcn

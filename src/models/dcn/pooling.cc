@@ -1,0 +1,65 @@
+#include "models/dcn/pooling.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "base/vectorize.h"
+
+namespace spotps::models::dcn {
+namespace {
+
+constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kUsualDimension = 16;
+
+void add_scaled_row(const float* __restrict source, float factor, size_t dimension,
+                    float* __restrict target) {
+#pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled a constant count.
+  for (size_t column = 0; column < dimension; ++column) target[column] += factor * source[column];
+}
+
+// Calls visit(key's row, offset of the field in the inputs, value, dimension) for each feature.
+template <typename RowLocator, typename Visitor>
+SPOTPS_VECTORIZED [[gnu::flatten]] void visit_features(const Shape& shape, FeatureRows rows,
+                                                       RowLocator locate_row, Visitor visit) {
+  const size_t input_width = shape.input_width;
+  const size_t end_offset = rows.row_offsets.back();
+  const auto visit_rows = [&](size_t dimension) {
+    for (size_t row = 0; row < rows.get_row_count(); ++row) {
+      for (size_t offset = rows.row_offsets[row]; offset < rows.row_offsets[row + 1]; ++offset) {
+        const size_t later_offset = std::min(offset + kPrefetchDistance, end_offset - 1);
+        base::prefetch_line(locate_row(rows.key_indexes[later_offset], dimension));
+        visit(locate_row(rows.key_indexes[offset], dimension),
+              row * input_width + rows.fields[offset] * dimension, rows.values[offset], dimension);
+      }
+    }
+  };
+  if (shape.embedding_dimension == kUsualDimension) return visit_rows(kUsualDimension);
+  visit_rows(shape.embedding_dimension);
+}
+
+}  // namespace
+
+void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* embeddings,
+                     std::span<float> inputs) {
+  std::ranges::fill(inputs, 0.0F);
+  visit_features(
+      shape, rows, [=](size_t index, size_t dimension) { return embeddings + index * dimension; },
+      [=](const float* embedding, size_t input_offset, float value, size_t dimension) {
+        add_scaled_row(embedding, value, dimension, &inputs[input_offset]);
+      });
+}
+
+void add_embedding_gradients(const Shape& shape, const FeatureRows& rows,
+                             std::span<const float> input_gradients, EmbeddingGradients gradients) {
+  const auto locate_row = [=](size_t index, size_t dimension) {
+    return (index < gradients.repeated_key_count ? gradients.of_repeated_keys
+                                                 : gradients.of_all_keys) +
+           index * dimension;
+  };
+  visit_features(shape, rows, locate_row,
+                 [=](float* gradient, size_t input_offset, float value, size_t dimension) {
+                   add_scaled_row(&input_gradients[input_offset], value, dimension, gradient);
+                 });
+}
+
+}  // namespace spotps::models::dcn

@@ -1,0 +1,38 @@
+#pragma once
+
+// The network's input: for each row and field, the sum of its features' embeddings, each times the
+// feature's value.
+
+#include <span>
+
+#include "models/dcn/shape.h"
+
+namespace spotps::models::dcn {
+
+// Consecutive rows of mapped features.
+struct FeatureRows {
+  std::span<const uint32_t> row_offsets;  // Into these three; one more than the rows.
+  const uint32_t* key_indexes;
+  const uint32_t* fields;
+  const float* values;
+
+  size_t get_row_count() const { return row_offsets.size() - 1; }
+};
+
+// Where one thread adds the embeddings' gradients. Only one feature has a key index of
+// repeated_key_count or more, so threads share those gradients.
+struct EmbeddingGradients {
+  size_t repeated_key_count;
+  float* of_repeated_keys;
+  float* of_all_keys;
+};
+
+// embeddings has a row for each key index. Replaces inputs.
+void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* embeddings,
+                     std::span<float> inputs);
+
+// The transpose of pool_embeddings.
+void add_embedding_gradients(const Shape& shape, const FeatureRows& rows,
+                             std::span<const float> input_gradients, EmbeddingGradients gradients);
+
+}  // namespace spotps::models::dcn

@@ -1,0 +1,94 @@
+#include "models/dcn/run.h"
+
+#include <algorithm>
+
+#include "models/dcn/feature_mapper.h"
+#include "models/unit_reader.h"
+
+namespace spotps::models::dcn {
+namespace {
+
+// The square of a weighted gradient must stay finite, even when many are added.
+constexpr float kMaxRowWeight = 1e9F;
+
+// Also sets occurrence_counts.
+void move_repeated_keys_first(Run& run) {
+  const std::span features(run.key_indexes.data(), run.get_feature_count());
+  std::vector<uint32_t> counts(run.keys.size());
+  for (const uint32_t index : features) ++counts[index];
+  run.repeated_key_count = counts.size() - std::ranges::count(counts, 1);
+  run.occurrence_counts.resize(counts.size());
+  std::vector<uint64_t> keys(counts.size());
+  std::vector<uint32_t> new_indexes(counts.size());
+  size_t next_indexes[] = {0, run.repeated_key_count};
+  for (size_t index = 0; index < counts.size(); ++index) {
+    const size_t new_index = new_indexes[index] = next_indexes[counts[index] == 1]++;
+    keys[new_index] = run.keys[index];
+    run.occurrence_counts[new_index] = counts[index];
+  }
+  for (uint32_t& index : features) index = new_indexes[index];
+  run.keys = std::move(keys);
+}
+
+// Also sets weight_sum and metrics.
+void normalize_weights(const pb::TrainingSettings& training, Run& run) {
+  UnitMetrics& metrics = run.metrics;
+  metrics = {.example_count = run.get_row_count(), .bad_row_count = run.bad_row_count};
+  run.weights.resize(run.get_row_count(), 1);
+  for (size_t row = 0; row < run.get_row_count(); ++row) {
+    float& weight = run.weights[row];
+    metrics.label_sum += run.labels[row];
+    metrics.zero_weight_example_count += weight == 0;
+    metrics.zero_weight_label_sum += weight == 0 ? run.labels[row] : 0;
+    weight = std::min(weight / training.weight_scale(), kMaxRowWeight);
+    run.weight_sum += weight;
+  }
+}
+
+class DcnRunBuilder final : public RunBuilder {
+ public:
+  explicit DcnRunBuilder(const pb::Workload& workload)
+      : workload_(workload), mapper_(workload.model().dcn()) {}
+
+  void start_run(uint64_t expected_entry_count) override {
+    run_ = std::make_shared<Run>();
+    run_->key_indexes.reset(expected_entry_count);
+    run_->fields.reserve(expected_entry_count);
+    run_->values.reserve(expected_entry_count);
+    collector_.start_examples(*run_);
+  }
+
+  void append_batch(const data::ExampleBatch& batch) override {
+    const data::ExampleBatch mapped_batch = mapper_.map_batch(batch, buffers_);
+    collector_.append_batch(mapped_batch, *run_);
+    run_->fields.insert(run_->fields.end(), mapped_batch.fields.begin(), mapped_batch.fields.end());
+  }
+
+  Result<PreparedRun> finish_run(UnitRange units) override {
+    const std::shared_ptr<Run> run = std::move(run_);
+    run->first_unit_index = units.begin;
+    run->unit_count = units.get_length();
+    RETURN_IF_ERROR(collector_.finish_examples(/*has_intercept=*/false, *run));
+    move_repeated_keys_first(*run);
+    normalize_weights(workload_.training(), *run);
+    constexpr size_t kBytesPerEntry = 12;  // Of a row, a feature and a key alike.
+    const size_t entry_count = run->get_row_count() + run->fields.capacity() + run->keys.size();
+    return PreparedRun{run, entry_count * kBytesPerEntry,
+                       run->keys.size() > get_max_run_key_count(workload_.model())};
+  }
+
+ private:
+  const pb::Workload& workload_;
+  const FeatureMapper mapper_;
+  FeatureMapper::Buffers buffers_;
+  ExampleCollector collector_;
+  std::shared_ptr<Run> run_;
+};
+
+}  // namespace
+
+std::unique_ptr<RunBuilder> make_run_builder(const pb::Workload& workload) {
+  return std::make_unique<DcnRunBuilder>(workload);
+}
+
+}  // namespace spotps::models::dcn

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/background_threads.h"
+#include "models/dcn/run.h"
+
+namespace spotps::models::dcn {
+
+// The values of a model that one run needs, or their gradients.
+template <typename Value>
+struct RunValues {
+  std::span<Value> embeddings;  // A row for each key of the run.
+  std::span<Value> parameters;  // Shape::parameter_count.
+};
+
+// Computes the gradient of a run's weighted log-loss sum. Its threads take batches of rows in turn,
+// so the last bits depend on their timing. Not thread-safe; reuses its memory.
+class RunGradient {
+ public:
+  virtual ~RunGradient() = default;
+
+  // Replaces gradients, and returns the loss sum.
+  virtual double compute_gradient(const Run& run, RunValues<const float> model,
+                                  RunValues<float> gradients, base::Parallelism parallelism) = 0;
+};
+
+// shape must outlive the result. Requires load_onednn.
+std::unique_ptr<RunGradient> make_run_gradient(const Shape& shape);
+
+}  // namespace spotps::models::dcn

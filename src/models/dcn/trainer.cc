@@ -1,0 +1,145 @@
+#include "models/dcn/trainer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "client/runtime/encoded_access.h"
+#include "models/dcn/dense_layout.h"
+#include "models/dcn/onednn_library.h"
+#include "models/dcn/run_gradient.h"
+#include "protocol/table_spec.h"
+
+namespace spotps::models::dcn {
+namespace {
+
+Status make_divergence_error(std::string_view cause) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "training has diverged: {}; lower --learning-rate and --dense-learning-rate",
+                    cause);
+}
+
+// An update of the right size is refused only for values that are not finite.
+Status explain_refused_update(const Status& status) {
+  return status.code() == ErrorCode::kInvalidArgument ? make_divergence_error(status.message())
+                                                      : status;
+}
+
+std::span<float> resize_values(base::ScratchArray<float>& values, size_t count) {
+  values.reset(count);
+  return {values.data(), count};
+}
+
+class Trainer final : public UnitTrainer {
+ public:
+  Trainer(const pb::JobSpec& spec, const pb::Workload& workload)
+      : training_(workload.training()),
+        seed_(spec.seed()),
+        has_admission_(spec.tables(kModelTable).admission_count() > 1),
+        shape_(workload.model().dcn()),
+        layout_(workload.model().dcn()),
+        gradient_(make_run_gradient(shape_)),
+        dense_keys_(layout_.get_row_count()),
+        dense_rows_(layout_.get_value_count()),
+        parameters_(shape_.parameter_count),
+        parameter_gradients_(shape_.parameter_count) {
+    std::iota(dense_keys_.begin(), dense_keys_.end(), 0);
+  }
+
+  Result<UnitMetrics> update_unit(Unit& unit, const WorkerCores& cores) override {
+    const auto& run = *static_cast<const Run*>(unit.get_prepared_run().get());
+    if (run.get_row_count() == 0) return run.metrics;
+    const size_t value_count = run.keys.size() * shape_.embedding_dimension;
+    const std::span<float> embeddings = resize_values(embeddings_, value_count);
+    const TableKeys requests[] = {{kModelTable, run.keys}, {kDenseTable, dense_keys_}};
+    ASSIGN_OR_RETURN(const std::vector<PendingPull> pulls, unit.start_pulls(requests));
+    RETURN_IF_ERROR(pulls[kModelTable].wait(embeddings));
+    RETURN_IF_ERROR(pulls[kDenseTable].wait(dense_rows_));
+    RETURN_IF_ERROR(load_parameters(unit));
+
+    const std::span<float> embedding_gradients = resize_values(embedding_gradients_, value_count);
+    double loss_sum = 0;
+    {
+      const std::lock_guard lock(cores.mutex);
+      loss_sum = gradient_->compute_gradient(run, {embeddings, parameters_},
+                                             {embedding_gradients, parameter_gradients_},
+                                             {&threads_, cores.core_count});
+    }
+    if (!std::isfinite(loss_sum))
+      return make_divergence_error(fmt::format("the loss is {}", loss_sum));
+
+    for (size_t index = 0; index < dense_keys_.size(); ++index) {
+      layout_.pack_row(index, parameter_gradients_, get_dense_row(index));
+    }
+    RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(pulls[kDenseTable], dense_rows_)));
+    RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(
+        pulls[kModelTable],
+        has_admission_ ? append_counts(run, embedding_gradients) : embedding_gradients)));
+    UnitMetrics metrics = run.metrics;
+    if (run.weight_sum > 0) metrics.loss_sum = loss_sum / run.weight_sum * run.get_row_count();
+    return metrics;
+  }
+
+ private:
+  std::span<float> get_dense_row(size_t index) {
+    return std::span(dense_rows_).subspan(index * layout_.get_row_size(), layout_.get_row_size());
+  }
+
+  // An absent row reads as zeros. Every attempt that finds one uses the same initial values, and
+  // the first commit stores them.
+  Status load_parameters(Unit& unit) {
+    std::vector<uint64_t> absent_keys;
+    std::vector<float> initial_rows;
+    for (const uint64_t key : dense_keys_) {
+      const std::span<float> row = get_dense_row(key);
+      if (std::ranges::all_of(row, [](float value) { return value == 0; })) {
+        const std::vector<float> initial_row = layout_.make_initial_row(key, seed_);
+        std::copy_n(initial_row.begin(), row.size(), row.begin());
+        absent_keys.push_back(key);
+        initial_rows.insert(initial_rows.end(), initial_row.begin(), initial_row.end());
+      }
+      layout_.unpack_row(key, row, parameters_);
+    }
+    if (absent_keys.empty()) return {};
+    return client::EncodedAccess::initialize_rows(unit, kDenseTable, absent_keys, initial_rows);
+  }
+
+  // Returns the rows of gradients, each followed by its key's occurrences. Overwrites embeddings_.
+  std::span<float> append_counts(const Run& run, std::span<const float> gradients) {
+    const bool is_counted = training_.admission_unit_count() == 0 ||
+                            run.first_unit_index < training_.admission_unit_count();
+    const size_t dimension = shape_.embedding_dimension;
+    const std::span<float> rows = resize_values(embeddings_, gradients.size() + run.keys.size());
+    float* output = rows.data();
+    for (size_t index = 0; index < run.keys.size(); ++index) {
+      output = std::copy_n(&gradients[index * dimension], dimension, output);
+      *output++ =
+          is_counted ? std::min(run.occurrence_counts[index], protocol::kMaxAdmissionCount) : 0;
+    }
+    return rows;
+  }
+
+  const pb::TrainingSettings& training_;
+  const uint64_t seed_;
+  const bool has_admission_;
+  const Shape shape_;
+  const DenseLayout layout_;
+  const std::unique_ptr<RunGradient> gradient_;
+  base::BackgroundThreads threads_;
+  std::vector<uint64_t> dense_keys_;
+  std::vector<float> dense_rows_;  // The pulled values, and then their gradients.
+  std::vector<float> parameters_;
+  std::vector<float> parameter_gradients_;
+  base::ScratchArray<float> embeddings_;
+  base::ScratchArray<float> embedding_gradients_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& spec,
+                                                  const pb::Workload& workload) {
+  RETURN_IF_ERROR(load_onednn());
+  return std::unique_ptr<UnitTrainer>(std::make_unique<Trainer>(spec, workload));
+}
+
+}  // namespace spotps::models::dcn

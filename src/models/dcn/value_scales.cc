@@ -1,0 +1,73 @@
+#include "models/dcn/value_scales.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "models/dcn/feature_mapper.h"
+#include "models/dcn/shape.h"
+#include "models/input_sample.h"
+
+namespace spotps::models::dcn {
+namespace {
+
+constexpr size_t kProbeCount = 128;
+constexpr double kSampledFeatureCount = 1 << 21;
+// A LIBSVM key with fewer sampled values shares the default scale.
+constexpr size_t kMinIndexValueCount = 16;
+// Smaller differences from the default scale often carry information, as in TF-IDF.
+constexpr float kMinScaleRatio = 3;
+constexpr size_t kMaxScaledKeyCount = 4096;  // Bounds the size of the job's specification.
+
+float find_median(std::vector<float>& values) {
+  const auto median = values.begin() + std::ssize(values) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+}  // namespace
+
+Status add_value_scales(const pb::Manifest& manifest, uint32_t first_field,
+                        pb::DcnSettings& settings) {
+  if (first_field == 0) settings.set_default_value_scale(1);
+  if (first_field == count_fields(settings)) return {};
+  const FeatureMapper mapper(settings);
+  absl::flat_hash_map<uint64_t, std::vector<float>> magnitudes;
+  const auto add_batch = [&](const data::ExampleBatch& batch) {
+    for (size_t offset = 0; offset < batch.values.size(); ++offset) {
+      if (batch.values[offset] == 0 || mapper.find_field(batch, offset) < first_field) continue;
+      magnitudes[batch.keys[offset]].push_back(std::abs(batch.values[offset]));
+    }
+  };
+  const double row_count = kSampledFeatureCount / (manifest.mean_feature_count() + 1);
+  RETURN_IF_ERROR(read_probes(manifest, kProbeCount, std::max<size_t>(row_count / kProbeCount, 2),
+                              add_batch, {.includes_fields = true}));
+
+  // In other formats, each key with values is a column.
+  const size_t min_count =
+      manifest.schema().format() == pb::FORMAT_LIBSVM ? kMinIndexValueCount : 1;
+  std::vector<float> rare_magnitudes;
+  std::vector<std::tuple<size_t, uint64_t, float>> frequent_keys;  // Count, key and scale.
+  for (auto& [key, values] : magnitudes) {
+    if (values.size() >= min_count) {
+      frequent_keys.emplace_back(values.size(), key, find_median(values));
+    } else {
+      rare_magnitudes.insert(rare_magnitudes.end(), values.begin(), values.end());
+    }
+  }
+  if (first_field == 0 && !rare_magnitudes.empty()) {
+    settings.set_default_value_scale(find_median(rare_magnitudes));
+  }
+  std::ranges::sort(frequent_keys, std::greater());
+  for (const auto& [count, key, scale] : frequent_keys) {
+    const auto [low_scale, high_scale] = std::minmax({scale, settings.default_value_scale()});
+    if (high_scale < kMinScaleRatio * low_scale) continue;
+    if (std::cmp_greater_equal(settings.scaled_keys_size(), kMaxScaledKeyCount)) break;
+    settings.add_scaled_keys(key);
+    settings.add_value_scales(scale);
+  }
+  return {};
+}
+
+}  // namespace spotps::models::dcn

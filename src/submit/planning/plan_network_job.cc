@@ -1,0 +1,75 @@
+#include "submit/planning/plan_network_job.h"
+
+#include "models/dcn/onednn_library.h"
+#include "models/dcn/planner.h"
+#include "models/model.h"
+#include "models/store/model_scorer.h"
+#include "protocol/table_spec.h"
+#include "submit/job_errors.h"
+#include "submit/planning/plan_predictive_job.h"
+#include "submit/planning/plan_units.h"
+
+namespace spotps::submit {
+namespace {
+
+Result<pb::DcnSettings> plan_network(const JobOptions& options, const pb::Manifest& manifest) {
+  if (!options.initial_model) return models::dcn::plan_network(options.shape, manifest, nullptr);
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
+                   models::read_model_metadata(options.initial_model->location));
+  RETURN_IF_ERROR(name_option("--init-model", models::check_predictive(metadata)));
+  return models::dcn::plan_network(options.shape, manifest, &metadata.model_settings().dcn());
+}
+
+// A sample is too small to train a network on. So the job takes the scales, the limits and the
+// order of logistic regression on the same input, whose plan also checks --validation.
+Result<pb::Workload> plan_linear_job(JobOptions options, const std::string& scratch_directory,
+                                     pb::Workload workload, pb::JobSpec spec) {
+  options.learning_rate = options.damping = std::nullopt;
+  options.admission_count = std::nullopt;
+  workload.mutable_model()->set_kind(pb::MODEL_LR);
+  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec));
+  return workload;
+}
+
+Status plan_rounds(JobOptions options, RowOrder order, pb::Workload& workload, pb::JobSpec& spec) {
+  const pb::Manifest& manifest = workload.manifest();
+  const uint32_t epoch_count = options.epoch_count.value_or(1);
+  const bool has_runs = !options.unit_size && options.policy == pb::POLICY_REASSIGN;
+  const models::dcn::Schedule schedule =
+      models::dcn::plan_schedule(static_cast<double>(manifest.estimated_row_count()) * epoch_count,
+                                 manifest.mean_feature_count(), options.unit_size);
+  options.unit_size = schedule.unit_row_count;
+  options.partition_count = options.partition_count.value_or(schedule.partition_count);
+  RETURN_IF_ERROR(plan_units(options, epoch_count, order, workload, spec));
+  models::dcn::apply_schedule(schedule, has_runs, spec);
+  return {};
+}
+
+}  // namespace
+
+Status plan_network_job(const JobOptions& options, const std::string& scratch_directory,
+                        pb::Workload& workload, pb::JobSpec& spec) {
+  RETURN_IF_ERROR(models::dcn::load_onednn());  // The gate scores the model in this process.
+  ASSIGN_OR_RETURN(pb::DcnSettings network, plan_network(options, workload.manifest()));
+  ASSIGN_OR_RETURN(const pb::Workload linear_job,
+                   plan_linear_job(options, scratch_directory, workload, spec));
+  *workload.mutable_training() = linear_job.training();
+  *workload.mutable_model()->mutable_value_ranges() = linear_job.model().value_ranges();
+  if (!options.initial_model) {
+    network.set_logit_offset(
+        static_cast<float>(models::get_model(workload.model().kind())
+                               .compute_score(workload.training().label_mean())));
+  }
+  const models::dcn::OptimizerOptions optimizers = {
+      options.learning_rate, options.dense_learning_rate, options.damping,
+      options.admission_count.value_or(0), options.expiry_run_count.value_or(0)};
+  for (pb::TableSpec& table : models::dcn::plan_tables(optimizers, network, workload.manifest())) {
+    RETURN_IF_ERROR(protocol::validate_table_spec(table));
+    *spec.add_tables() = std::move(table);
+  }
+  *workload.mutable_model()->mutable_dcn() = std::move(network);
+  const bool is_shuffled = linear_job.layout().shuffle_block_size() > 0;
+  return plan_rounds(options, is_shuffled ? RowOrder::kShuffle : RowOrder::kTime, workload, spec);
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+
+#include "models/dcn/dense_layout.h"
+#include "models/workload.h"
+#include "protocol/training_clocks.h"
+#include "submit/planning/plan_job.h"
+
+namespace spotps::submit {
+namespace {
+
+JobOptions make_options(double row_count) {
+  return {.model = "dcn", .input = {.locations = {fmt::format("synthetic:rows={}", row_count)}}};
+}
+
+TEST(PlanNetworkJobTest, RefusesImpossibleShapesAndOtherModelsOptions) {
+  const struct {
+    std::function<void(JobOptions&)> change;
+    const char* expected_message;
+  } test_cases[] = {
+      {[](JobOptions& job) { job.shape.embedding_dimension = 0; }, "--embedding-dimension is 0"},
+      {[](JobOptions& job) { job.shape.cross_layer_count = 17; }, "--cross-layers is 17"},
+      {[](JobOptions& job) { job.shape.cross_rank = 0; }, "--cross-rank is 0"},
+      {[](JobOptions& job) { job.shape.hidden_units = ""; }, "--hidden-units is \"\""},
+      {[](JobOptions& job) { job.shape.hidden_units = "64,-1"; }, "--hidden-units is \"64,-1\""},
+      {[](JobOptions& job) { job.shape.hidden_units = "64,0"; }, "of --hidden-units is 0"},
+      {[](JobOptions& job) { job.shape.hidden_units = "60000,60000"; },
+       "dense weights for 39 fields"},
+      {[](JobOptions& job) { job.optimizer = "ftrl"; }, "--optimizer requires"},
+      {[](JobOptions& job) { job.factor_count = 4; }, "--factors requires"},
+      {[](JobOptions& job) { job.model = "lr", job.shape.hidden_units = "8"; },
+       "requires --model dcn"},
+      {[](JobOptions& job) { job.model = "fm", job.shape.cross_rank = 8; }, "requires --model dcn"},
+  };
+  for (const auto& [change, expected_message] : test_cases) {
+    JobOptions options = make_options(1000);
+    change(options);
+    const Status status = plan_job(options, "").status();
+    EXPECT_EQ(status.code(), ErrorCode::kInvalidArgument) << expected_message;
+    EXPECT_THAT(status.message(), testing::HasSubstr(expected_message));
+  }
+}
+
+TEST(PlanNetworkJobTest, GivesEveryJobHundredsOfRoundsAndNoRunSeveralWindows) {
+  for (const double row_count : {2e4, 2e6, 3e9}) {
+    SCOPED_TRACE(row_count);
+    const pb::JobSpec spec = *plan_job(make_options(row_count), "");
+    const uint64_t unit_count = spec.clock_count() * spec.partition_count();
+    const uint64_t round_count = unit_count / spec.scheduling().max_units_in_flight();
+    EXPECT_GE(round_count, 200U);
+    EXPECT_LE(round_count, 1100U);
+    EXPECT_GE(protocol::get_window_count(spec), round_count);
+    EXPECT_GE(spec.scheduling().max_run_length(), 1U);
+    EXPECT_LE(spec.scheduling().max_run_length(), spec.window_unit_count());
+    // Padding travels in every pull and push.
+    const pb::Workload workload = *models::parse_workload(spec.workload());
+    const models::dcn::DenseLayout layout(workload.model().dcn());
+    EXPECT_LT(layout.get_value_count(),
+              1.1 * models::dcn::Shape(workload.model().dcn()).parameter_count);
+  }
+}
+
+}  // namespace
+}  // namespace spotps::submit
