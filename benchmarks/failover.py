@@ -75,7 +75,8 @@ def measure_directory_bytes(directory: Path) -> int:
 
 def is_balanced(status: Status) -> bool:
     counts = [server["synced_replica_count"] for server in status["servers"]]
-    return bool(status["under_replicated_shard_count"] == 0 and max(counts) - min(counts) <= 1)
+    return bool(status["under_replicated_shard_count"] == status.get("moving_shard_count", 0) == 0
+                and max(counts) - min(counts) <= 1)
 
 
 class Benchmark:

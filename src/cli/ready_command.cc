@@ -49,14 +49,15 @@ Status check_server(const ReadyArguments& arguments) {
         server == status.servers().end() ? "has not joined the job" : "is " + server->state());
   }
   // Any shard counts: the replicas of a restarted server may be catching up on other servers.
-  if (status.under_replicated_shard_count() == 0 &&
+  if (status.under_replicated_shard_count() == 0 && status.moving_shard_count() == 0 &&
       server->synced_replica_count() == server->replica_count()) {
     return {};
   }
-  return make_error(ErrorCode::kUnavailable,
-                    "server {} has synced {} of {} replicas, and {} shards are under-replicated",
-                    server->name(), server->synced_replica_count(), server->replica_count(),
-                    status.under_replicated_shard_count());
+  return make_error(
+      ErrorCode::kUnavailable,
+      "server {} has synced {} of {} replicas; {} shards are under-replicated, and {} are moving",
+      server->name(), server->synced_replica_count(), server->replica_count(),
+      status.under_replicated_shard_count(), status.moving_shard_count());
 }
 
 }  // namespace

@@ -126,9 +126,9 @@ Status wait_until_drained(client::OperatorClient& client, const DrainOptions& op
                         options.server_name, machine_count, protocol::kReplicaCount);
     }
     if (std::exchange(logged_replica_count, server->replica_count()) != server->replica_count()) {
-      spdlog::info("{} is {} and has {} replicas; {} shards are under-replicated",
+      spdlog::info("{} is {} and has {} replicas; {} shards are moving",
                    options.server_name, server->state(), server->replica_count(),
-                   status.under_replicated_shard_count());
+                   status.moving_shard_count());
     }
     RETURN_IF_ERROR(client.sleep_for(rpc::kPollInterval));
   }

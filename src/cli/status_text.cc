@@ -137,8 +137,9 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
                              counters.max_reassignment_seconds(), counters.backup_attempt_count(),
                              counters.rejected_push_count())});
   table.push_back(
-      {"Shards", fmt::format("{}, of which {} are under-replicated", status.shard_count(),
-                             status.under_replicated_shard_count())});
+      {"Shards",
+       fmt::format("{}, of which {} are under-replicated and {} are moving", status.shard_count(),
+                   status.under_replicated_shard_count(), status.moving_shard_count())});
   if (const auto cost = client::compute_worker_cost(status)) {
     table.push_back(
         {"Cost", fmt::format("{:.2f} on spot, {:.2f} on demand, {:.2f} saved", cost->spot,

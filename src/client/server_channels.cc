@@ -154,10 +154,16 @@ void ServerChannels::take_usage(pb::WorkerReport& report) {
   const base::TimePoint now = clock_.now();
   for (const auto& [request_id, pending] : requests_) {
     if (!pending.request.message.has_stage_request()) continue;
-    channels_[pending.request.server_id].stage_wait +=
-        now - std::max(pending.start_time, usage_time_);
+    const auto server_index = static_cast<int>(pending.request.server_id);
+    report.mutable_pending_stage_seconds()->Resize(static_cast<int>(channels_.size()), 0);
+    report.mutable_pending_stage_counts()->Resize(static_cast<int>(channels_.size()), 0);
+    // A stage that times out is sent again, but its wait goes on.
+    const base::TimePoint start_time =
+        std::min(pending.start_time, channels_[server_index].waiting_since.value_or(now));
+    report.mutable_pending_stage_seconds()->at(server_index) +=
+        static_cast<float>(base::to_seconds(now - start_time));
+    ++report.mutable_pending_stage_counts()->at(server_index);
   }
-  usage_time_ = now;
   for (Channel& channel : channels_) {
     report.add_stage_wait_seconds(
         static_cast<float>(base::to_seconds(std::exchange(channel.stage_wait, {}))));
@@ -187,7 +193,7 @@ void ServerChannels::handle_message(net::ConnectionId connection, const pb::Mess
       pending != requests_.end()) {
     channel.stage_reply_time = clock_.now();
     channel.stage_latency = channel.stage_reply_time - pending->second.start_time;
-    channel.stage_wait += std::min(channel.stage_latency, channel.stage_reply_time - usage_time_);
+    channel.stage_wait += channel.stage_latency;
     ++channel.stage_reply_count;
   }
   received_bytes_ += payload.span().size();

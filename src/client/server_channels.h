@@ -95,7 +95,7 @@ class ServerChannels {
     // Of the last acknowledged stage.
     base::Duration stage_latency{};
     base::TimePoint stage_reply_time;
-    // Since usage_time_.
+    // Of the stages that were answered since take_usage.
     base::Duration stage_wait{};
     uint32_t stage_reply_count = 0;
   };
@@ -133,7 +133,6 @@ class ServerChannels {
   absl::flat_hash_map<net::ConnectionId, protocol::ServerId> server_ids_;
   std::map<RequestId, PendingRequest> requests_;
   RequestId next_request_id_ = 1;
-  base::TimePoint usage_time_;  // Of the last take_usage, which resets the byte counts.
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   bool is_stopped_ = false;

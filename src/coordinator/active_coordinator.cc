@@ -130,7 +130,7 @@ void ActiveCoordinator::tick() {
   workers_.tick();
   commits_.seal_complete_job();
   standbys_.tick();
-  rate_meter_.add_sample(log_.get_durable_state(), context_.executor.now());
+  update_meters();
   update_events();
   max_worker_count_ = std::max(max_worker_count_, workers_.get_session_count());
   // In a mass join the workers that are still outside are queued, not cut off. A lost server is not
@@ -140,6 +140,20 @@ void ActiveCoordinator::tick() {
   if (!is_isolated() || is_admitting) {
     connected_time_ = context_.get_running_time();
     connected_worker_count_ = workers_.get_session_count();
+  }
+}
+
+void ActiveCoordinator::update_meters() {
+  Scheduler* const scheduler = workers_.find_scheduler();
+  if (scheduler == nullptr) return;
+  rate_meter_.add_sample(log_.get_durable_state(), scheduler->get_attempt_time(/*unit_count=*/1),
+                         context_.executor.now());
+  const std::vector<ServerHealth>& servers = servers_.get_servers();
+  for (protocol::ServerId server_id = 0; server_id < servers.size(); ++server_id) {
+    const pb::ServerReport& report = servers[server_id].report;
+    if (report.has_resources()) {
+      scheduler->record_server_load(server_id, report.resources().busy_seconds());
+    }
   }
 }
 
@@ -175,7 +189,7 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   if (const Scheduler* scheduler = workers_.find_scheduler()) {
     scheduler->fill_status(detailed, status);
     workers_.get_usage_meter().fill_status(now, status);
-    diagnose_bottleneck(scheduler->get_constraint(), replicas_->get_pause_reason(), status);
+    diagnose_bottleneck(scheduler->get_fleet_load(), replicas_->get_pause_reason(), status);
   }
   rate_meter_.fill_status(now, status);
   events_.fill_status(now, status);

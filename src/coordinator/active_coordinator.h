@@ -9,6 +9,7 @@
 #include "coordinator/job/event_log.h"
 #include "coordinator/job/job_status.h"
 #include "coordinator/job/operator_service.h"
+#include "coordinator/job/rate_meter.h"
 #include "coordinator/job/worker_sessions.h"
 
 namespace spotps::coordinator {
@@ -57,6 +58,7 @@ class ActiveCoordinator {
   void admit_worker(net::ConnectionId connection, const pb::Message& message);
   void manage_replicas();
   pb::JobStatus make_cluster_status() const;
+  void update_meters();
   void update_events();
   bool is_isolated() const;
 

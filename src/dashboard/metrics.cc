@@ -116,8 +116,10 @@ void add_usage_metrics(const pb::JobStatus& status, MetricList& metrics) {
 
 void add_server_metrics(const pb::JobStatus& status, MetricList& metrics) {
   metrics.add_series("shards", "Virtual shards.", status.shard_count());
-  metrics.add_series("under_replicated_shards", "Shards with fewer than two synced replicas.",
+  metrics.add_series("under_replicated_shards", "Shards that lack a copy after a failure.",
                      status.under_replicated_shard_count());
+  metrics.add_series("moving_shards", "Shards with a replica that moves between live servers.",
+                     status.moving_shard_count());
   const auto add_for_servers = [&](const char* name, const char* help, auto get_value) {
     for (const pb::ServerStatus& server : status.servers()) {
       metrics.add_series(name, help, std::invoke(get_value, server), {{"server", server.name()}});

@@ -19,7 +19,8 @@ MACHINE_ROLES = ("server", "coordinator", "etcd")
 
 
 def is_redundant(status):
-    return status["committed_unit_count"] > 0 and status["under_replicated_shard_count"] == 0
+    return status["committed_unit_count"] > 0 and status["under_replicated_shard_count"] == 0 \
+        and status["moving_shard_count"] == 0
 
 
 def find_server(status, name):

@@ -312,6 +312,27 @@ TEST_F(LoadedClusterTest, ADelayedFirstPacketMovesNoReplicaASecondTime) {
   EXPECT_EQ(cluster.get_job_state().get_shard_map().version(), map_version + 1);
 }
 
+TEST_F(LoadedClusterTest, RebalancingIsNoFailureUntilAServerOfAMoveIsLost) {
+  Host& server = cluster.servers[kPlainServerIndex];
+  cluster.crash_host(server, /*is_power_loss=*/true);
+  ASSERT_TRUE(
+      simulator.run_until([&] { return get_status().under_replicated_shard_count() > 0; }, 5s));
+  EXPECT_EQ(get_status().moving_shard_count(), 0);
+  simulator.run_for(20s);
+  cluster.start_host(server);
+  const auto is_moving = [&] {
+    const pb::JobStatus status = get_status();
+    EXPECT_EQ(status.under_replicated_shard_count(), 0);
+    return status.moving_shard_count() > 0;
+  };
+  ASSERT_TRUE(simulator.run_until(is_moving, 60s));
+  EXPECT_EQ(get_status().moving_shard_count(),
+            cluster.get_job_state().count_under_replicated_shards());
+  cluster.crash_host(server, /*is_power_loss=*/true);
+  EXPECT_TRUE(
+      simulator.run_until([&] { return get_status().under_replicated_shard_count() > 0; }, 5s));
+}
+
 TEST_F(LoadedClusterTest, ANewCoordinatorKeepsItsTermWhileTheStoreIsSlow) {
   const size_t index = find_active_index();
   cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);

@@ -203,16 +203,27 @@ void ReplicaManager::fill_status(pb::JobStatus& status) const {
     }
   }
   if (!has_unfinished_job(log_.get_durable_state())) return;
-  const auto is_unavailable = [&](const pb::ShardMap::Replica& replica) {
+  const auto is_available = [&](protocol::ServerId server_id) {
     // A restart that is being appended has already replaced the process that was synced.
-    return servers[replica.server_id()].liveness != Liveness::kLive ||
-           servers[replica.server_id()].report.incarnation() == 0;
+    return servers[server_id].liveness == Liveness::kLive &&
+           servers[server_id].report.incarnation() != 0;
   };
-  status.set_under_replicated_shard_count(
-      std::ranges::count_if(map.shards(), [&](const pb::ShardMap::Shard& shard) {
-        return !protocol::is_fully_synced(map, shard) ||
-               std::ranges::any_of(shard.replicas(), is_unavailable);
-      }));
+  const bool is_rebalancing =
+      map.version() >= first_rebalanced_version_ && map.version() <= last_rebalanced_version_;
+  status.set_under_replicated_shard_count(0);
+  for (const pb::ShardMap::Shard& shard : map.shards()) {
+    const bool is_live =
+        std::ranges::all_of(shard.replicas(), is_available, &pb::ShardMap::Replica::server_id);
+    if (is_live && protocol::is_fully_synced(map, shard)) continue;
+    // A move starts from two synced replicas. The retired one keeps the earlier commits and the
+    // new one has the later ones, until a restart or a replacement changes the map's version.
+    if (is_live && is_rebalancing &&
+        std::ranges::all_of(shard.retired_server_ids(), is_available)) {
+      status.set_moving_shard_count(status.moving_shard_count() + 1);
+    } else {
+      status.set_under_replicated_shard_count(status.under_replicated_shard_count() + 1);
+    }
+  }
 }
 
 std::vector<ServerCapacity> ReplicaManager::list_liveness() const {
@@ -473,8 +484,12 @@ void ReplicaManager::rebalance_replicas() {
   }
   // After the seal, balance is not worth a delay of the export.
   if (state.get_phase() == pb::PHASE_SEALED && !is_draining) return;
+  const uint64_t version = get_map().version();
   append_change(plan_rebalancing(get_map(), capacities, context_.options.placement.max_move_count,
                                  list_shard_weights()));
+  if (get_map().version() == version) return;
+  if (version != last_rebalanced_version_) first_rebalanced_version_ = get_map().version();
+  last_rebalanced_version_ = get_map().version();
 }
 
 void ReplicaManager::append_change(pb::ShardMapChanged change) {

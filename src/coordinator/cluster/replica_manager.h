@@ -45,7 +45,7 @@ class ReplicaManager {
   // Returns kUnavailable if there are that many.
   Status check_worker_limit() const;
 
-  // Adds what heartbeats tell to status.servers and status.under_replicated_shard_count.
+  // Adds what heartbeats tell to status.servers and to the counts of shards.
   void fill_status(pb::JobStatus& status) const;
 
  private:
@@ -80,6 +80,9 @@ class ReplicaManager {
   ShareController shares_;
   SpeedMeter speed_meter_;
   uint64_t metered_map_version_ = 0;
+  // The latest consecutive versions of the map that rebalance_replicas made.
+  uint64_t first_rebalanced_version_ = 0;
+  uint64_t last_rebalanced_version_ = 0;
   std::string pause_reason_;
   std::set<protocol::ServerId> logged_losses_;
   std::map<protocol::ServerId, std::string> last_errors_;

@@ -22,7 +22,6 @@ constexpr double kMaxOutlierWaitFraction = 0.2;
 struct Diagnosis {
   std::string bottleneck;
   std::string advice;
-  bool needs_workers = false;
 };
 
 // Returns an empty string unless slowest_server is an outlier.
@@ -37,24 +36,33 @@ std::string describe_outlier_server(const pb::JobStatus& status) {
   if (latencies.back() < std::max(kOutlierLatencyRatio * median, kMinOutlierLatencySeconds))
     return "";
   return fmt::format(
-      "Server {} takes {:.0f} ms per push, against a median of {:.0f} ms. Repair or drain it; more "
-      "workers would not help.",
+      "Server {} takes {:.0f} ms per push, against a median of {:.0f} ms. Repair or drain it.",
       status.slowest_server(), 1000 * latencies.back(), 1000 * median);
 }
 
-Diagnosis make_diagnosis(Constraint constraint, const pb::JobStatus& status) {
+// Follows useful_worker_count, so that the two never disagree.
+const char* advise_on_workers(const pb::JobStatus& status) {
+  if (status.useful_worker_count() > status.worker_count()) return " More workers would help.";
+  if (status.useful_worker_count() < status.worker_count()) return " Fewer workers would do.";
+  return " More workers would not help.";
+}
+
+Diagnosis make_diagnosis(const FleetLoad& load, const pb::JobStatus& status) {
+  const Constraint constraint = load.constraint;
   const pb::WorkerUsage& usage = status.recent_usage();
   const double server_seconds = usage.pull_seconds() + usage.push_seconds();
   const bool is_remote =
       constraint == Constraint::kServers ||
       server_seconds + usage.commit_seconds() > usage.input_seconds() + usage.compute_seconds();
   const bool is_server_bound = is_remote && server_seconds >= usage.commit_seconds();
-  const bool are_workers_saturated = status.useful_worker_count() > status.worker_count();
-  const bool has_surplus_workers = status.useful_worker_count() < status.worker_count();
+  const bool are_workers_saturated = load.needed_worker_count > status.worker_count();
+  const bool has_surplus_workers = load.needed_worker_count < status.worker_count();
   const bool has_idle_workers =
       !are_workers_saturated &&
       ((constraint != Constraint::kWorkers && has_surplus_workers) ||
        usage.waiting_seconds() > kMaxWaitingFraction * protocol::sum_activity_seconds(usage));
+
+  const std::string worker_advice = advise_on_workers(status);
 
   // Whatever the few attempts then spend their time on, faster ones would not help.
   if (constraint == Constraint::kInput && !are_workers_saturated) {
@@ -63,9 +71,7 @@ Diagnosis make_diagnosis(Constraint constraint, const pb::JobStatus& status) {
             "if each one's network is the limit."};
   }
   if (constraint == Constraint::kInput) {
-    return {"input",
-            "Workers are busy parsing input. More workers would help; more servers would not.",
-            /*needs_workers=*/true};
+    return {"input", "Workers are busy parsing input." + worker_advice};
   }
   // This fault also makes the unaffected workers wait, so it precedes the limits.
   const bool is_server_wait_long =
@@ -83,35 +89,32 @@ Diagnosis make_diagnosis(Constraint constraint, const pb::JobStatus& status) {
   if (is_server_bound) {
     return {"servers",
             fmt::format("Workers wait for all servers or for the network, at {}B/s. More servers "
-                        "or a faster network would help; fewer workers would do.",
-                        base::format_count(usage.sent_bytes() + usage.received_bytes()))};
+                        "or a faster network would help.{}",
+                        base::format_count(usage.sent_bytes() + usage.received_bytes()),
+                        worker_advice)};
   }
   if (is_remote) {
     return {"commit",
-            "Workers wait for commits. Faster coordinator disks or larger units would help; more "
-            "workers or servers would not."};
+            "Workers wait for commits. Faster coordinator disks or larger units would help." +
+                worker_advice};
   }
   if (has_idle_workers) {
-    return {"staleness",
-            "The staleness bound or the limit on units in flight leaves workers idle. Fewer "
-            "workers would do."};
+    return {
+        "staleness",
+        "The staleness bound or the limit on units in flight leaves workers idle." + worker_advice};
   }
-  return {"compute", "Workers are busy computing. More workers would help; more servers would not.",
-          /*needs_workers=*/true};
+  return {"compute", "Workers are busy computing." + worker_advice};
 }
 
 }  // namespace
 
-void diagnose_bottleneck(Constraint constraint, const std::string& grant_pause_reason,
+void diagnose_bottleneck(const FleetLoad& load, const std::string& grant_pause_reason,
                          pb::JobStatus& status) {
   if (status.worker_count() == 0 || status.min_clock() < 0 || !status.has_recent_usage()) return;
   Diagnosis diagnosis =
       grant_pause_reason.empty()
-          ? make_diagnosis(constraint, status)
+          ? make_diagnosis(load, status)
           : Diagnosis{"servers", fmt::format("No units are granted: {}.", grant_pause_reason)};
-  if (diagnosis.needs_workers) {
-    status.set_useful_worker_count(add_worker_headroom(status.worker_count()));
-  }
   status.set_bottleneck(std::move(diagnosis.bottleneck));
   status.set_advice(std::move(diagnosis.advice));
 }

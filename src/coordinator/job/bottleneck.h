@@ -5,10 +5,9 @@
 
 namespace spotps::coordinator {
 
-// Sets bottleneck and advice from the scheduler's constraint and the other fields of status, and
-// raises useful_worker_count if workers are the limit. grant_pause_reason is set while the servers'
-// state stops all grants. See journal/bottleneck.md.
-void diagnose_bottleneck(Constraint constraint, const std::string& grant_pause_reason,
+// Sets bottleneck and advice from load and the other fields of status. grant_pause_reason is set
+// while the servers' state stops all grants. See journal/bottleneck.md.
+void diagnose_bottleneck(const FleetLoad& load, const std::string& grant_pause_reason,
                          pb::JobStatus& status);
 
 }  // namespace spotps::coordinator

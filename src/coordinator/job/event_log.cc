@@ -89,7 +89,7 @@ void EventLog::compare_servers(const pb::JobStatus& previous, const pb::JobStatu
   const uint32_t shard_count = status.under_replicated_shard_count();
   if (status.phase() == pb::PHASE_RUNNING &&
       (shard_count == 0) != (previous.under_replicated_shard_count() == 0)) {
-    add_event(shard_count == 0 ? "all shards have two synced replicas"
+    add_event(shard_count == 0 ? "no shard is under-replicated"
                                : fmt::format("{} shards are under-replicated", shard_count));
   }
 }

@@ -95,7 +95,8 @@ void WorkerSessions::handle_report(net::ConnectionId connection, const pb::Worke
   scheduler_->handle_report(session.worker_id, report, context_.get_running_time());
   schedule_flush();
   if (report.sequence() < session.report_sequence) return;
-  usage_meter_.add_report(report, log_.get_durable_state().get_shard_map().servers_size(),
+  usage_meter_.add_report(session.worker_id, report,
+                          log_.get_durable_state().get_shard_map().servers_size(),
                           context_.executor.now());
   session.report_sequence = report.sequence();
   session.report_time = context_.get_running_time();

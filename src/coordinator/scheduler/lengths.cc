@@ -1,5 +1,7 @@
 // Scheduler: the limits, and how many units a run or an assignment covers. See journal/splits.md.
 
+#include <cmath>
+
 #include "coordinator/scheduler/scheduler.h"
 #include "protocol/in_flight_limit.h"
 
@@ -17,6 +19,11 @@ constexpr base::Duration kMinPartTime = std::chrono::seconds(2);
 constexpr int kMinComputeToReadRatio = 3;
 // The window holds this many parts for each worker, so that a slow one does not block it.
 constexpr double kPartsPerWorker = 3;
+
+double count_units_within(base::Duration time, base::Duration unit_time) {
+  return unit_time == base::Duration{0} ? INFINITY
+                                        : base::to_seconds(time) / base::to_seconds(unit_time);
+}
 
 }  // namespace
 
@@ -57,6 +64,16 @@ protocol::UnitIndex Scheduler::get_window_end(UnitIndex oldest_index) const {
   return end;
 }
 
+// Returns the length of a run in an unlimited fleet, if open_count units may be in flight.
+double Scheduler::get_min_run_length(double open_count, base::Duration unit_time,
+                                     uint32_t max_length) const {
+  const base::Duration time =
+      std::min(std::max(timing_.get_exchange_time(), kMinRunTime), options_.run_time);
+  const double length = std::min(count_units_within(time, unit_time),
+                                 std::max(open_count / kMinRunCount, max_length / kMaxLengthRatio));
+  return std::clamp<double>(std::floor(length), 1, max_length);
+}
+
 // Short runs let more workers share the units that may be in flight, and long ones cost the servers
 // less. So a run is the worker's share, but grows for as long as it would spend more time on the
 // servers than in its computation.
@@ -74,17 +91,11 @@ int64_t Scheduler::choose_run_length(const WorkerState& worker, UnitIndex index)
   // Besides those that compute, one attempt of each worker is pushing.
   const double share = std::min(
       timing_.get_relative_speed(worker) / static_cast<double>(slot_count_ + trainer_count_), 1.0);
-  const auto count_units_within = [&](base::Duration time) -> double {
-    const base::Duration unit_time =
-        is_loading() ? emulated_time_ : timing_.get_expected_time(worker);
-    return unit_time == base::Duration{0} ? worker.max_run_length
-                                          : base::to_seconds(time) / base::to_seconds(unit_time);
-  };
-  const double server_length =
-      std::min(count_units_within(std::max(timing_.get_exchange_time(), kMinRunTime)),
-               std::max(open_count / kMinRunCount, worker.max_run_length / kMaxLengthRatio));
+  const base::Duration unit_time =
+      is_loading() ? emulated_time_ : timing_.get_expected_time(worker);
   const double length =
-      std::min(std::max(share * open_count, server_length), count_units_within(options_.run_time));
+      std::max(std::min(share * open_count, count_units_within(options_.run_time, unit_time)),
+               get_min_run_length(open_count, unit_time, worker.max_run_length));
   return static_cast<int64_t>(std::clamp<double>(length, 1, worker.max_run_length));
 }
 

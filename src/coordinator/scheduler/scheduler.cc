@@ -175,7 +175,7 @@ void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report
     update_attempts(*worker, report);
     if (!worker->is_loader) {
       if (spec_.prepares_runs()) update_held_units(*worker, report);
-      utilization_.add_usage(report.usage(), worker->core_count);
+      worker->occupied_seconds += utilization_.add_usage(report.usage(), worker->core_count);
     }
   }
   update_queues(*worker);
@@ -202,7 +202,7 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   open_units_.erase_units(attempt.units);
   uncommitted_units_.erase(attempt.units);
 
-  utilization_.add_committed_units(attempt.units.size());
+  utilization_.add_commit(attempt.units.size(), std::exchange(winner.occupied_seconds, 0));
   winner.committed_unit_count += attempt.units.size();
   winner.fault_count = 0;
   winner.has_lost_units = winner.is_reassignment_counted = false;
@@ -221,7 +221,9 @@ void Scheduler::handle_durable_state(const protocol::JobState& state, base::Time
   // The times of load units say nothing about the others.
   clock_advanced_at_.reset();
   timing_.reset_attempt_times(emulated_time_);
+  utilization_ = {};
   for (auto& [worker_id, worker] : workers_) {
+    worker.occupied_seconds = 0;
     worker.recent_compute_times = {};
     update_queues(worker);
   }

@@ -109,8 +109,15 @@ class Scheduler {
   // also workers, partition_owners, open_clocks and blocking_units.
   void fill_status(bool detailed, pb::JobStatus& status) const;
 
-  // Returns what has mostly prevented grants in the last few seconds.
-  Constraint get_constraint() const { return utilization_.get_constraint(); }
+  // For the status only. busy_seconds is ServerResources.busy_seconds.
+  void record_server_load(protocol::ServerId server_id, double busy_seconds) {
+    utilization_.add_server_load(server_id, busy_seconds);
+  }
+
+  FleetLoad get_fleet_load() const { return utilization_.get_load(trainer_count_); }
+
+  // Returns the usual time from the grant of a run to its commit. A stall does not change it.
+  base::Duration get_attempt_time(int64_t unit_count) const;
 
  private:
   using UnitIndex = protocol::UnitIndex;
@@ -251,6 +258,7 @@ class Scheduler {
   uint64_t get_in_flight_limit() const;
   UnitIndex get_oldest_index() const;
   UnitIndex get_window_end(UnitIndex oldest_index) const;
+  double get_min_run_length(double open_count, base::Duration unit_time, uint32_t max_length) const;
   int64_t choose_run_length(const WorkerState& worker, UnitIndex index) const;
   int64_t choose_part_length(const WorkerState& worker, UnitIndex index) const;
   int64_t get_mean_split_length() const;
@@ -288,6 +296,8 @@ class Scheduler {
 
   // scheduler_status.cc.
   Constraint find_current_constraint() const;
+  uint64_t get_peak_in_flight_limit() const;
+  uint32_t estimate_useful_worker_count() const;
   uint32_t count_committed_units(protocol::Clock clock) const;
   UnitRange get_clock_units(protocol::Clock clock) const;
   std::string describe_wait() const;

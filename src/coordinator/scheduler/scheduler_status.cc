@@ -1,5 +1,7 @@
 // Scheduler: its part of JobStatus.
 
+#include <cmath>
+
 #include "coordinator/scheduler/scheduler.h"
 
 namespace spotps::coordinator {
@@ -26,7 +28,7 @@ bool can_load(const std::pair<const WorkerId, WorkerState>& entry) { return entr
 
 void Scheduler::fill_status(bool detailed, pb::JobStatus& status) const {
   status.set_worker_count(trainer_count_);
-  status.set_useful_worker_count(utilization_.estimate_useful_worker_count(trainer_count_));
+  status.set_useful_worker_count(estimate_useful_worker_count());
   if (is_loading()) status.set_loader_count(std::ranges::count_if(workers_, can_load));
   status.set_wait_reason(describe_wait());
   failure_policy_.fill_status(workers_, now_, status);
@@ -69,6 +71,48 @@ Constraint Scheduler::find_current_constraint() const {
   const bool is_limited =
       grant_constraint_ == Constraint::kInFlightLimit || runs_.size() >= slot_count_;
   return is_limited ? grant_constraint_ : Constraint::kInput;
+}
+
+base::Duration Scheduler::get_attempt_time(int64_t unit_count) const {
+  return timing_.get_attempt_time(unit_count) - timing_.get_typical_server_wait() +
+         utilization_.get_server_wait();
+}
+
+// Returns the most units that the rest of the job can have in flight. Once only validation units
+// remain, those count.
+uint64_t Scheduler::get_peak_in_flight_limit() const {
+  const UnitIndex training_end = numbering_.get_clock_begin(training_clock_count_);
+  const auto committed_count = static_cast<UnitIndex>(committed_unit_count_);
+  // The ramp meets the taper there.
+  const double peak_fraction =
+      spec_.taper_fraction() > 0
+          ? spec_.taper_fraction() / (spec_.ramp_fraction() + spec_.taper_fraction())
+          : 1;
+  const UnitIndex peak_index = std::min(
+      static_cast<UnitIndex>(peak_fraction * static_cast<double>(training_end)), training_end - 1);
+  const UnitIndex end =
+      committed_count < training_end ? training_end : numbering_.get_clock_begin(clock_count_);
+  const auto window_size =
+      static_cast<UnitIndex>((staleness_bound_ + uint64_t{1}) * partition_owners_.size());
+  return std::min<uint64_t>(get_in_flight_limit(std::max(committed_count, peak_index)),
+                            std::clamp<UnitIndex>(end - committed_count, 0, window_size));
+}
+
+// By Little's law, the job commits at most the units in flight once in each attempt's time. That
+// rate needs a number of workers, of which the servers and the input may support fewer. Until a
+// unit has been measured, each run in flight is assumed to occupy one worker.
+uint32_t Scheduler::estimate_useful_worker_count() const {
+  const auto unit_count = static_cast<double>(get_peak_in_flight_limit());
+  const double run_length = get_min_run_length(
+      unit_count, is_loading() ? emulated_time_ : timing_.get_typical_compute_time(),
+      std::max(spec_.max_run_length(), 1U));
+  double count = unit_count / run_length;
+  if (const std::optional<double> unit_seconds = utilization_.get_worker_seconds_per_unit()) {
+    count =
+        unit_count * *unit_seconds / base::to_seconds(get_attempt_time(std::llround(run_length)));
+  }
+  return static_cast<uint32_t>(
+      std::ceil(std::min({count, utilization_.get_supported_worker_count(), double{UINT32_MAX}})));
 }
 
 protocol::UnitRange Scheduler::get_clock_units(protocol::Clock clock) const {

@@ -32,7 +32,11 @@ void Scheduler::tick(base::TimePoint now) {
   update_preferred_workers();
   retry_lost_assignments();
   update_overdue_units();
-  utilization_.add_interval(find_current_constraint(), options_.tick_interval);
+  utilization_.add_interval({.constraint = find_current_constraint(),
+                             .worker_count = trainer_count_,
+                             .server_wait = timing_.get_typical_server_wait(),
+                             .are_servers_queueing = timing_.are_servers_queueing()},
+                            options_.tick_interval);
   if (now_ - hang_checked_at_ >= rpc::kWorkerHeartbeatInterval) {
     hang_checked_at_ = now_;
     if (std::ranges::any_of(

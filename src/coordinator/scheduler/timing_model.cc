@@ -300,6 +300,12 @@ std::optional<base::Duration> TimingModel::get_time_to_next_grant(const WorkerSt
   return std::max(kZero, remaining_time - options_.grant_lead_time);
 }
 
+bool TimingModel::are_servers_queueing() const {
+  return get_typical_server_wait() >
+         std::max(kMaxUnloadedServerWait,
+                  base::scale_duration(get_typical_compute_time(), mean_run_length_));
+}
+
 size_t TimingModel::get_attempt_limit(const WorkerState& worker) const {
   const base::Duration server_wait = std::max(get_typical_server_wait(), kMaxUnloadedServerWait);
   const size_t unloaded_limit = worker.pipeline_depth * kMaxAttemptsPerSlot;

@@ -100,6 +100,10 @@ class TimingModel {
                                                        const AttemptState& attempt,
                                                        base::TimePoint now) const;
 
+  // Returns whether attempts wait for servers longer than unloaded ones take, and than they
+  // compute.
+  bool are_servers_queueing() const;
+
   // The most attempts that a worker may hold. Falls when servers are slow to answer, because more
   // attempts would only lengthen their queues and make reads staler.
   size_t get_attempt_limit(const WorkerState& worker) const;

@@ -100,6 +100,7 @@ struct WorkerState {
   std::vector<UnitTask> aborted_computations;
   protocol::Clock clock = 0;
   uint64_t committed_unit_count = 0;
+  double occupied_seconds = 0;  // Since its last commit. See UtilizationMeter::add_usage.
   // Per unit. Zero until three attempts have been measured.
   std::array<base::Duration, 3> recent_compute_times{};
   uint64_t sample_count = 0;

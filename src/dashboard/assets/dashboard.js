@@ -271,11 +271,13 @@ function renderServers(status) {
   health.className = unhealthyCount > 0 ? "bad" : "good";
   health.textContent = unhealthyCount > 0 ?
       `${unhealthyCount} of ${status.shard_count} shards are under-replicated` :
+      status.moving_shard_count > 0 ? `rebalancing ${status.moving_shard_count} of ${status.shard_count} shards` :
       status.servers.some((server) => server.replica_count > 0) ?
       `all ${status.shard_count} shards have two synced replicas` : "";
   status.servers.sort((left, right) => left.name.localeCompare(right.name, "en", {numeric: true}));
   getElement("servers").replaceChildren(...status.servers.map((server) => {
-    const isHealthy = server.state === "live" && server.synced_replica_count === server.replica_count;
+    const isHealthy = server.state === "live" &&
+        (unhealthyCount === 0 || server.synced_replica_count === server.replica_count);
     const isDown = ["lost", "evicted"].includes(server.state);
     const card = createElement("div", `server ${isDown ? "down" : isHealthy ? "" : "degraded"}`,
         createElement("strong", "", server.name), ` ${server.state}`,

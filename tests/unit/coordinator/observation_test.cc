@@ -2,46 +2,11 @@
 
 #include "coordinator/job/bottleneck.h"
 #include "coordinator/job/event_log.h"
-#include "coordinator/job/job_status.h"
 
 namespace spotps::coordinator {
 namespace {
 
 using namespace std::chrono_literals;
-
-TEST(RateMeterTest, IsSteadyBetweenBurstsAndZeroAfterAStall) {
-  constexpr uint32_t kWorkerCount = 4;
-  protocol::JobState state;
-  pb::LogRecord record;
-  pb::JobSpec& spec = *record.mutable_job_created();
-  spec.set_job_id(1);
-  spec.set_partition_count(kWorkerCount);
-  spec.set_clock_count(100);
-  state.apply_record(record);
-  RateMeter meter;
-  base::TimePoint now;
-  pb::JobStatus status;
-  status.set_worker_count(kWorkerCount);
-  for (int clock = 0; clock < 20; ++clock) {
-    for (int tick = 0; tick < 100; ++tick, now += 100ms) {
-      meter.add_sample(state, now);
-      meter.fill_status(now, status);
-      if (clock < 3) continue;
-      ASSERT_NEAR(status.examples_per_second(), 400, 1);
-      ASSERT_NEAR(status.sustained_examples_per_second(), 400, 1);
-    }
-    for (uint32_t partition = 0; partition < kWorkerCount; ++partition) {
-      pb::UnitCommitted& unit = *record.mutable_unit_committed();
-      unit.set_attempt_id(unit.attempt_id() + 1);
-      unit.set_clock(clock);
-      unit.set_partition(partition);
-      unit.mutable_metrics()->set_example_count(1000);
-      state.apply_record(record);
-    }
-  }
-  meter.fill_status(now + 30s, status);
-  EXPECT_EQ(status.examples_per_second(), 0);
-}
 
 TEST(BottleneckTest, NamesSlowCommitsAndHungInputAmongWaitingWorkers) {
   pb::JobStatus status;
@@ -49,12 +14,12 @@ TEST(BottleneckTest, NamesSlowCommitsAndHungInputAmongWaitingWorkers) {
   pb::WorkerUsage& usage = *status.mutable_recent_usage();
   usage.set_waiting_seconds(9);
   usage.set_input_seconds(1);
-  diagnose_bottleneck(Constraint::kInput, "", status);
+  diagnose_bottleneck({.constraint = Constraint::kInput}, "", status);
   EXPECT_EQ(status.bottleneck(), "input");
-  diagnose_bottleneck(Constraint::kWindow, "", status);
+  diagnose_bottleneck({.constraint = Constraint::kWindow}, "", status);
   EXPECT_EQ(status.bottleneck(), "staleness");
   usage.set_commit_seconds(5);
-  diagnose_bottleneck(Constraint::kWindow, "", status);
+  diagnose_bottleneck({.constraint = Constraint::kWindow}, "", status);
   EXPECT_EQ(status.bottleneck(), "commit");
 }
 
@@ -65,39 +30,69 @@ TEST(BottleneckTest, BlamesNoServerWhileTheJobWaitsForReads) {
   status.mutable_recent_usage()->set_input_seconds(4);
   for (const double seconds : {0.04, 0.05, 0.2})
     status.add_servers()->set_push_latency_seconds(seconds);
-  diagnose_bottleneck(Constraint::kInput, "", status);
+  diagnose_bottleneck({.constraint = Constraint::kInput}, "", status);
   EXPECT_EQ(status.bottleneck(), "input");
-  diagnose_bottleneck(Constraint::kWorkers, "", status);
+  diagnose_bottleneck({.constraint = Constraint::kWorkers}, "", status);
   EXPECT_THAT(status.advice(), testing::HasSubstr("Repair or drain"));
 }
 
-TEST(BottleneckTest, AsksForNoWorkersBeyondTheLimitOnUnitsInFlight) {
+TEST(BottleneckTest, AdvisesOnWorkersAsTheUsefulCountSays) {
   pb::JobStatus status;
   status.set_worker_count(100);
-  status.set_useful_worker_count(90);
   status.mutable_recent_usage()->set_compute_seconds(72);
   status.mutable_recent_usage()->set_waiting_seconds(28);
-  diagnose_bottleneck(Constraint::kInFlightLimit, "", status);
-  EXPECT_THAT(status.advice(), testing::HasSubstr("Fewer workers would do"));
-  EXPECT_EQ(status.useful_worker_count(), 90);
-  diagnose_bottleneck(Constraint::kWorkers, "", status);
-  EXPECT_THAT(status.advice(), testing::HasSubstr("More workers would help"));
-  EXPECT_EQ(status.useful_worker_count(), 125);
+  const std::pair<uint32_t, const char*> cases[] = {{90, "Fewer workers would do"},
+                                                    {100, "More workers would not help"},
+                                                    {400, "More workers would help"}};
+  for (const Constraint constraint : {Constraint::kInFlightLimit, Constraint::kWorkers}) {
+    for (const auto& [useful_count, advice] : cases) {
+      status.set_useful_worker_count(useful_count);
+      diagnose_bottleneck({.constraint = constraint, .needed_worker_count = 90}, "", status);
+      EXPECT_EQ(status.bottleneck(), constraint == Constraint::kWorkers ? "compute" : "staleness");
+      EXPECT_THAT(status.advice(), testing::HasSubstr(advice));
+      EXPECT_EQ(status.useful_worker_count(), useful_count);
+    }
+  }
 }
 
 TEST(UtilizationMeterTest, CountsTheWorkersThatTheBusyTimeNeeds) {
   UtilizationMeter meter;
-  EXPECT_EQ(meter.estimate_useful_worker_count(100), 0);
+  EXPECT_EQ(meter.get_load(100).needed_worker_count, 0);
   pb::WorkerUsage usage;
   usage.set_pull_seconds(1);
   usage.set_cpu_seconds(2);
   meter.add_usage(usage, /*core_count=*/8);
-  EXPECT_EQ(meter.estimate_useful_worker_count(160), 50);
+  EXPECT_EQ(meter.get_load(160).needed_worker_count, 50);
   // The kernel's network code takes half of each core.
   usage.set_busy_seconds(0.5);
   meter = {};
   meter.add_usage(usage, /*core_count=*/8);
-  EXPECT_EQ(meter.estimate_useful_worker_count(160), 100);
+  EXPECT_EQ(meter.get_load(160).needed_worker_count, 100);
+}
+
+TEST(UtilizationMeterTest, BusyWorkersCanGrowUntilTheBusiestServerIsSaturated) {
+  constexpr uint32_t kWorkerCount = 10;
+  UtilizationMeter meter;
+  pb::WorkerUsage usage;
+  usage.set_compute_seconds(0.1);
+  for (int tick = 0; tick < 200; ++tick) {
+    meter.add_server_load(0, 1000 + tick * 0.005);
+    meter.add_server_load(1, (tick < 20 ? 1000 : 0) + tick * 0.02);  // It restarts.
+    meter.add_commit(1, meter.add_usage(usage, /*core_count=*/1));
+    meter.add_interval({.worker_count = kWorkerCount, .server_wait = 5ms}, 100ms);
+  }
+  EXPECT_NEAR(meter.get_supported_worker_count(), kWorkerCount / 0.2, 2);
+  // A stall changes nothing, even when it ends.
+  usage.Clear();
+  usage.set_push_seconds(0.1);
+  for (int tick = 0; tick < 200; ++tick) {
+    meter.add_usage(usage, /*core_count=*/1);
+    if (tick == 199) meter.add_commit(1, 0);
+    meter.add_interval({Constraint::kServers, kWorkerCount, 20s, /*are_servers_queueing=*/true},
+                       100ms);
+  }
+  EXPECT_EQ(meter.get_server_wait(), 5ms);
+  EXPECT_NEAR(meter.get_supported_worker_count(), kWorkerCount / 0.2, 2);
 }
 
 TEST(EventLogTest, KeepsTheLatestRestartsBetweenUpdates) {

@@ -138,7 +138,7 @@ class FleetSimulation {
   Measurements take_measurements();
 
   double get_elapsed_seconds() const { return base::to_seconds(now_.time_since_epoch()); }
-  Constraint get_constraint() const { return scheduler_.get_constraint(); }
+  Constraint get_constraint() const { return scheduler_.get_fleet_load().constraint; }
   bool is_complete() const { return state_.get_min_clock() == options_.clock_count; }
   const std::optional<std::string>& get_failure_reason() const { return failure_reason_; }
   size_t count_undecided_attempts() const { return undecided_attempts_.size(); }

@@ -243,6 +243,31 @@ TEST(SplitsTest, UsefulWorkerCountIsRightWithinAFactorOfOneAndAHalf) {
   }
 }
 
+TEST(SplitsTest, UsefulWorkerCountIsTheSameForAnyFleet) {
+  const std::pair<const char*, std::function<void(FleetOptions&)>> limits[] = {
+      {"units in flight",
+       [](FleetOptions& options) { options.scheduling.set_max_units_in_flight(96); }},
+      {"window", [](FleetOptions& options) { options.staleness_bound = 0; }}};
+  for (const auto& [name, configure] : limits) {
+    SCOPED_TRACE(name);
+    FleetOptions options{.partition_count = 96,
+                         .clock_count = 1000,
+                         .staleness_bound = 3,
+                         .get_unit_time = [](protocol::UnitId) { return 1s; }};
+    configure(options);
+    std::map<uint32_t, uint64_t> unit_counts;  // By the number of workers.
+    for (const uint32_t worker_count : {0, 8, 64, 96, 200}) {
+      options.worker_count = worker_count;
+      FleetSimulation fleet(options);
+      fleet.run_for(30s);
+      EXPECT_NEAR(fleet.get_status().useful_worker_count(), 96, 5) << worker_count;
+      unit_counts[worker_count] = fleet.get_status().committed_unit_count();
+    }
+    EXPECT_LT(unit_counts[64], 0.8 * unit_counts[96]);
+    EXPECT_LT(unit_counts[200], 1.05 * unit_counts[96]);
+  }
+}
+
 TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
   constexpr uint64_t kMeasuredUnitCount = 3 * 8;  // Three runs.
