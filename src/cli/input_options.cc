@@ -177,10 +177,24 @@ CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options) {
                   "running job (default: 0)")
       ->check(CLI::Range(int64_t{0}, std::numeric_limits<int64_t>::max()).description(""))
       ->group(kGroup);
+  command
+      .add_flag_callback(
+          "--plain-directories", [&options] { options.schema.set_has_plain_directories(true); },
+          "Partitions whose parent may not be listed are in no Delta Lake or Iceberg table")
+      ->group(kGroup);
   add_column_options(command, options.schema);
   add_weight_options(command, options.schema);
   add_syntax_options(command, options.schema);
   return data_option;
+}
+
+void add_unlabeled_option(CLI::App& command, pb::InputSchema& schema) {
+  command
+      .add_flag_callback(
+          "--unlabeled", [&schema] { schema.set_row_start(pb::ROW_START_FEATURE); },
+          "LIBSVM rows start with a feature, and not with LABEL:WEIGHT")
+      ->excludes("--weight-column")
+      ->group(kGroup);
 }
 
 }  // namespace spotps::cli

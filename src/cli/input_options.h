@@ -15,4 +15,7 @@ const std::map<std::string, pb::InputFormat>& get_input_formats();
 // parsing. Returns the --data option, which is not required by default.
 CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options);
 
+// Adds --unlabeled to a command that ignores labels, after add_input_options.
+void add_unlabeled_option(CLI::App& command, pb::InputSchema& schema);
+
 }  // namespace spotps::cli

@@ -9,6 +9,7 @@
 #include "cli/input_options.h"
 #include "cli/text_output.h"
 #include "data/pipe_spool.h"
+#include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/store/model_scorer.h"
 
@@ -50,7 +51,8 @@ Status score_input(const PredictOptions& options) {
   const models::ModelScorer scorer(model);
   data::InputOptions input = options.input;
   input.uses_field_indexes = scorer.uses_fields();
-  input.weight_detection = scorer.make_weight_detection();
+  input.schema.set_has_real_labels(
+      models::get_model(model.get_metadata().model_settings().kind()).has_real_labels());
   ASSIGN_OR_RETURN(
       const pb::Manifest manifest,
       models::make_model_manifest(model.get_metadata().input_schema(), input, scratch_directory));
@@ -80,6 +82,7 @@ void add_predict_command(CLI::App& app) {
       *app.add_subcommand("predict", "Print one prediction for each row of the input, in order");
   add_model_option(command, options->model_directory);
   add_input_options(command, options->input)->required();
+  add_unlabeled_option(command, options->input.schema);
   set_command_action(command,
                      [options] { return exit_if_output_closed(print_predictions(*options)); });
 }

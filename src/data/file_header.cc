@@ -41,9 +41,7 @@ Result<FileHeader> inspect_text_file(const pb::InputFile& file, ByteSource& sour
   ASSIGN_OR_RETURN(header.text, read_text_header(file, source, options.label_type, schema));
   if (header.text.is_empty) return header;
   header.format = schema.format();
-  ASSIGN_OR_RETURN(
-      header.text.has_multiline_rows,
-      detect_multiline_rows(file, source, header.text, schema, options.quote_sample_size));
+  RETURN_IF_ERROR(sample_quotes(file, source, schema, options.quote_sample_size, header.text));
   return header;
 }
 

@@ -64,6 +64,20 @@ struct Candidate {
   }
 };
 
+Status check_table_roots(const pb::InputSchema& schema, std::vector<pb::InputFile>& files) {
+  for (pb::InputFile& file : files) {
+    if (!file.unlisted_table_root().empty() && !schema.has_plain_directories()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is in a partition of {}, which may not be listed. A Delta Lake or "
+                        "Iceberg table there would include deleted rows; allow the listing, or "
+                        "pass --plain-directories if it is no such table",
+                        file.location(), file.unlisted_table_root());
+    }
+    file.clear_unlisted_table_root();
+  }
+  return {};
+}
+
 Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
   std::vector<std::string> locations = options.locations;
   if (!options.keeps_location_order && std::ranges::is_sorted(locations)) {
@@ -96,6 +110,7 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
   RETURN_IF_ERROR(base::run_ordered_tasks(options.locations.size(),
                                           count_listing_threads(options.locations), list_location));
   if (!new_listings.empty()) options.listings->merge(new_listings);
+  RETURN_IF_ERROR(check_table_roots(options.schema, files));
   remove_duplicate_files(files);
   if (options.is_read_by_workers) mark_uninspected_files(files);
   std::vector<Candidate> candidates(files.size());
@@ -397,7 +412,19 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
   return sample;
 }
 
+// The files' own escapes replace those that the model has stored.
+void resolve_sampled_quotes(const std::vector<Candidate>& candidates, pb::InputSchema& schema) {
+  if (schema.format() != pb::FORMAT_CSV) schema.clear_sampled_quotes();
+  if (schema.sampled_quotes() == pb::QUOTES_UNSET || schema.is_declared()) return;
+  std::set<pb::SampledQuotes> quotes;
+  for (const Candidate& candidate : candidates) quotes.insert(candidate.header.sampled_quotes);
+  if (*quotes.rbegin() < pb::QUOTES_BACKSLASH) quotes.insert(schema.sampled_quotes());
+  const bool has_both = quotes.contains(pb::QUOTES_BACKSLASH) && quotes.contains(pb::QUOTES_DOUBLE);
+  schema.set_sampled_quotes(has_both ? pb::QUOTES_ENCLOSING : *quotes.rbegin());
+}
+
 Status resolve_schema(const std::vector<Candidate>& candidates, InputOptions& options) {
+  resolve_sampled_quotes(candidates, options.schema);
   std::vector<TableHeader> headers;
   for (const Candidate* candidate : select_distinct_layouts(candidates)) {
     const pb::TextLayout& layout = candidate->header.layout;

@@ -60,6 +60,7 @@ Result<std::vector<pb::InputFile>> list_input_files(const std::string& location)
     file.set_location(std::move(listed_file.location));
     file.set_byte_count(listed_file.byte_count);
     file.set_version(std::move(listed_file.version));
+    file.set_unlisted_table_root(std::move(listed_file.unlisted_table_root));
   }
   return files;
 }

@@ -31,8 +31,6 @@ struct InputOptions {
   bool is_read_by_workers = false;
   // The model depends on the field indexes, so a binary file must have those of model_schema.
   bool uses_field_indexes = false;
-  // Applies with is_scoring and LABEL_IGNORED.
-  pb::WeightDetection weight_detection = {};
   // If not null, it caches the files of each location, so that every pass reads the same ones.
   std::shared_ptr<Listings> listings = nullptr;
   // Otherwise locations in text order, as a shell expands a pattern, are read in name order.
@@ -41,6 +39,8 @@ struct InputOptions {
   ListingFilter listing_filter = nullptr;
   // Otherwise the first binary file's inferred types apply, as in releases before 0.4.0.
   bool merges_binary_types = true;
+  // If not null, it receives the schema that a job without a model and without --schema infers.
+  std::function<void(const pb::InputSchema&)> report_schema = nullptr;
 };
 
 // Lists the input and samples rows across it. Equal options and files give an equal manifest.

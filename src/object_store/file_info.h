@@ -22,6 +22,8 @@ struct FileInfo {
   uint64_t byte_count = 0;
   std::string version;  // The modification time or the ETag.
   ContentFingerprint fingerprint;
+  // Of a listed partition's file: the directory above it, if that may hide a table's log.
+  std::string unlisted_table_root = {};
 };
 
 }  // namespace spotps::object_store

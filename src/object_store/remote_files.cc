@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <set>
 
 #include "object_store/file_patterns.h"
 #include "object_store/name_order.h"
@@ -135,6 +136,11 @@ class S3MarkerLookup final : public MarkerLookup {
   S3MarkerLookup(std::string listed_prefix, std::span<const FileInfo> objects, RetryPolicy retry)
       : listed_prefix_(std::move(listed_prefix)), objects_(objects), retry_(std::move(retry)) {}
 
+  // Whether a lookup in directory was denied, and so shows nothing.
+  bool is_denied(const std::string& directory) const {
+    return denied_directories_.contains(directory);
+  }
+
   Result<bool> has_directory(const std::string& directory,
                              const std::vector<std::string>& usual_names) override {
     if (directory.starts_with(listed_prefix_)) {
@@ -162,12 +168,14 @@ class S3MarkerLookup final : public MarkerLookup {
   }
 
  private:
-  Result<std::vector<std::string>> select_readable_names(
-      const std::string& directory, const std::vector<std::string>& names) const {
+  Result<std::vector<std::string>> select_readable_names(const std::string& directory,
+                                                         const std::vector<std::string>& names) {
     std::vector<std::string> readable_names;
     for (const std::string& name : names) {
       const Result<FileInfo> file = describe_remote_file(directory + name, retry_);
       if (file.ok()) readable_names.push_back(name);
+      if (file.status().code() == ErrorCode::kPermissionDenied)
+        denied_directories_.insert(directory);
       if (file.status().code() == ErrorCode::kUnavailable) return file.status();
     }
     return readable_names;
@@ -191,6 +199,7 @@ class S3MarkerLookup final : public MarkerLookup {
   const std::string listed_prefix_;
   const std::span<const FileInfo> objects_;
   const RetryPolicy retry_;
+  std::set<std::string> denied_directories_;
 };
 
 Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryPolicy& retry) {
@@ -215,6 +224,10 @@ Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryP
   std::ranges::transform(files, locations.begin(), &FileInfo::location);
   S3MarkerLookup markers(prefix, *listing, retry);
   RETURN_IF_ERROR(check_files_are_not_in_tables(locations, markers));
+  for (FileInfo& file : files) {
+    const std::string root = find_partition_root(file.location);
+    if (markers.is_denied(root + kDeltaLogDirectory)) file.unlisted_table_root = root;
+  }
   std::ranges::sort(files, precedes_in_name_order, &FileInfo::location);
   return files;
 }

@@ -36,10 +36,10 @@ bool is_iceberg_metadata(const std::string& name) {
 
 Status check_is_not_table_root(const std::string& directory, MarkerLookup& markers) {
   ASSIGN_OR_RETURN(const bool is_delta,
-                   markers.has_directory(directory + "_delta_log/",
+                   markers.has_directory(directory + kDeltaLogDirectory,
                                          {"00000000000000000000.json", "_last_checkpoint"}));
   if (is_delta) {
-    return make_table_error(directory, "a Delta Lake", "_delta_log/",
+    return make_table_error(directory, "a Delta Lake", kDeltaLogDirectory,
                             "DeltaTable(path).file_uris(), if it has no deletion vectors");
   }
   ASSIGN_OR_RETURN(const bool is_hudi,
@@ -134,6 +134,14 @@ Status check_databricks_commits(const std::string& directory,
 }
 
 }  // namespace
+
+std::string find_partition_root(const std::string& location) {
+  size_t end = location.rfind('/');
+  while (end > 0 && location.find('=', location.rfind('/', end - 1)) < end) {
+    end = location.rfind('/', end - 1);
+  }
+  return location.substr(0, end + 1);
+}
 
 Status check_files_are_not_in_tables(const std::vector<std::string>& locations,
                                      MarkerLookup& markers) {

@@ -7,6 +7,8 @@
 
 namespace spotps::object_store {
 
+inline constexpr const char* kDeltaLogDirectory = "_delta_log/";
+
 // Looks up the entries that identify a table format. Directories end with a slash. One that is
 // absent, or that this process may not list, is empty.
 class MarkerLookup {
@@ -24,6 +26,9 @@ class MarkerLookup {
       const std::string& directory, const std::string& prefix,
       const std::vector<std::string>& usual_names) = 0;
 };
+
+// Returns the directory above the innermost NAME=VALUE directories of a file, or its own directory.
+std::string find_partition_root(const std::string& location);
 
 // Returns kInvalidArgument if one of the files, which are absolute paths or s3:// URLs, belongs to
 // a Delta Lake, Hudi or Iceberg table, or if Databricks has not committed it or has replaced it.

@@ -5,7 +5,6 @@
 #include <bit>
 #include <charconv>
 
-#include "base/hash.h"
 #include "data/features/column_inheritance.h"
 #include "data/features/duration_units.h"
 #include "data/features/feature_encoder.h"
@@ -19,9 +18,6 @@ namespace {
 // A sparser column may well be null throughout one file.
 constexpr float kMinDenseFraction = 0.5F;
 constexpr std::string_view kCustomarySeparators = "|,; \t\x02";
-// For each column, and for all together, since a job's specification holds them.
-constexpr size_t kMaxElementHashCount = 256;
-constexpr size_t kMaxTotalElementHashCount = 8192;
 
 // Returns 0 unless every cell with a digit is a number.
 uint32_t count_significant_bits(std::span<const std::string> cells) {
@@ -38,87 +34,42 @@ uint32_t count_significant_bits(std::span<const std::string> cells) {
   return bit_count;
 }
 
-// Whether a file or an earlier input has stored large numbers as floats, and every large number of
-// sample may be a float's text.
-bool has_large_floats(const ColumnSample& sample, bool had_large_floats) {
-  bool has_floats = had_large_floats;
+// Whether every large number of cells may be a float's exact or shortest text.
+bool may_be_floats(std::span<const std::string> cells) {
+  return absl::c_all_of(cells, [](const std::string& cell) {
+    const double number = parse_double(cell).value_or(0);
+    return !exceeds_float_precision(number) || restore_float(number);
+  });
+}
+
+bool stores_large_floats(const ColumnSample& sample) {
+  bool has_floats = false;
   sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
     has_floats |= file.kind == StoredKind::kFloat && absl::c_any_of(cells, [](const auto& cell) {
                     return exceeds_float_precision(parse_double(cell).value_or(0));
                   });
   });
-  return has_floats && absl::c_all_of(sample.cells, [](const std::string& cell) {
-           const double number = parse_double(cell).value_or(0);
-           return !exceeds_float_precision(number) || restore_float(number);
-         });
+  return has_floats;
 }
 
-// Returns "" if no file stores the column as a list.
-std::string find_unused_separators(const ColumnSample& sample) {
-  if (!sample.is_list()) return "";
-  std::string separators(kCustomarySeparators);
-  sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
-    if (!file.is_list()) return;
-    std::erase_if(separators, [&](char separator) {
-      return absl::c_any_of(
-          cells, [&](const std::string& cell) { return absl::StrContains(cell, separator); });
-    });
-  });
-  return separators;
+bool is_inexact_float(const std::string& cell) {
+  const double number = parse_double(cell).value_or(0);
+  return exceeds_float_precision(number) && static_cast<float>(number) != number;
 }
 
-uint32_t hash_element(std::string_view element) {
-  return static_cast<uint32_t>(base::hash_bytes(trim_blanks(element)));
-}
-
-// Whether text has several parts between separators, and the ascending element_hashes have each.
-bool joins_known_elements(std::string_view text, char separator,
-                          std::span<const uint32_t> element_hashes) {
-  if (text.find(separator) == std::string_view::npos) return false;
-  for (size_t begin = 0, end = 0; begin <= text.size(); begin = end + 1) {
-    end = std::min(text.find(separator, begin), text.size());
-    if (!std::ranges::binary_search(element_hashes, hash_element(text.substr(begin, end - begin))))
-      return false;
-  }
-  return true;
-}
-
-// Returns the ascending hashes of up to max_count of the most frequent elements.
-std::vector<uint32_t> hash_frequent_elements(std::span<const std::string_view> elements,
-                                             size_t max_count) {
-  absl::flat_hash_map<uint32_t, size_t> counts;
-  for (const std::string_view element : elements) ++counts[hash_element(element)];
-  std::vector<std::pair<size_t, uint32_t>> ranking;
-  ranking.reserve(counts.size());
-  for (const auto& [hash, count] : counts) ranking.emplace_back(count, hash);
-  absl::c_sort(ranking, std::greater());
-  std::vector<uint32_t> hashes(std::min(ranking.size(), max_count));
-  for (size_t index = 0; index < hashes.size(); ++index) hashes[index] = ranking[index].second;
-  absl::c_sort(hashes);
-  return hashes;
-}
-
-// A separator that elements contain shows joined text only between known elements.
-void add_contained_separators(const ColumnSample& sample, size_t max_hash_count,
-                              pb::ColumnProfile& profile) {
-  if (profile.unused_separators() == kCustomarySeparators) return;
-  std::vector<std::string_view> elements;
-  sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
-    if (file.is_list()) elements.insert(elements.end(), cells.begin(), cells.end());
-  });
-  const std::vector<uint32_t> hashes = hash_frequent_elements(elements, max_hash_count);
-  if (hashes.empty()) return;
+// Divides the customary separators by whether an element of a stored list contains them.
+void add_list_separators(const ColumnSample& sample, pb::ColumnProfile& profile) {
+  if (!sample.is_list()) return;
   for (const char separator : kCustomarySeparators) {
-    const auto is_compound = [&](std::string_view element) {
-      return joins_known_elements(element, separator, hashes);
-    };
-    if (!absl::StrContains(profile.unused_separators(), separator) &&
-        absl::c_none_of(elements, is_compound)) {
-      profile.mutable_contained_separators()->push_back(separator);
-    }
+    bool is_contained = false;
+    sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
+      is_contained |= file.is_list() && absl::c_any_of(cells, [&](const std::string& cell) {
+                        return absl::StrContains(cell, separator);
+                      });
+    });
+    (is_contained ? profile.mutable_contained_separators() : profile.mutable_unused_separators())
+        ->push_back(separator);
   }
-  if (!profile.contained_separators().empty())
-    profile.mutable_element_hashes()->Assign(hashes.begin(), hashes.end());
 }
 
 // Whether the encoders give other features to some cell. A malformed cell has none.
@@ -146,26 +97,16 @@ Status check_sampled_cell(const Column& column, char list_separator, StoredKind 
   return check_exact_integer(column, cell);
 }
 
-// A single cell, such as "video games", may be a new element. cells are from one file.
-Status check_joined_cells(const Column& column, const pb::ColumnProfile& profile,
-                          char list_separator, std::span<const std::string> cells) {
-  constexpr double kMinJoinedFraction = 0.05;
-  if (absl::c_any_of(cells, [&](const std::string& cell) {
-        return is_split_list(column, cell, list_separator);
-      })) {
-    return {};
+// "video games" is one element only if another of the file's cells shows its list syntax.
+Status check_joined_cells(Column column, const pb::ColumnProfile& profile, char list_separator,
+                          std::span<const std::string> cells) {
+  column.unused_separators = profile.contained_separators();
+  Status status;
+  for (const std::string& cell : cells) {
+    if (is_split_list(column, cell, list_separator)) return {};
+    if (status.ok()) status = check_list_text(column, cell, list_separator);
   }
-  const std::span<const uint32_t> hashes(profile.element_hashes().data(),
-                                         profile.element_hashes_size());
-  for (const char separator : profile.contained_separators()) {
-    const auto is_joined = [&](const std::string& cell) {
-      return joins_known_elements(cell, separator, hashes);
-    };
-    if (absl::c_count_if(cells, is_joined) > std::max(1.0, kMinJoinedFraction * cells.size())) {
-      return make_joined_list_error(column, *absl::c_find_if(cells, is_joined), separator);
-    }
-  }
-  return {};
+  return status;
 }
 
 }  // namespace
@@ -215,10 +156,6 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
   const FeatureEncoder encoder(schema);
   const FeatureEncoder version_1_encoder(version_1_schema);
   const FeatureEncoder version_2_encoder(version_2_schema);
-  const size_t list_count =
-      absl::c_count_if(sample, [](const auto& entry) { return entry.second.is_list(); });
-  const size_t max_hash_count =
-      std::min(kMaxElementHashCount, kMaxTotalElementHashCount / (list_count + 1));
   const NameSet changed_names(schema.changed_columns());
   const std::vector<Column> previous_columns = make_feature_columns(previous_schema);
   for (size_t index = 0; index < encoder.get_columns().size(); ++index) {
@@ -234,14 +171,21 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
     profile.set_duration_unit_ns(entry->second.duration_unit_ns);
     profile.set_has_version_2_keys(have_other_keys(encoder, version_1_encoder, index, cells));
     profile.set_has_version_3_keys(have_other_keys(encoder, version_2_encoder, index, cells));
-    profile.set_has_large_floats(
-        column.type == ColumnType::kCategorical && schema.reading_version() >= 3 &&
-        has_large_floats(entry->second, previous_columns[index].has_large_floats));
-    if (column.type == ColumnType::kCategorical && !changed_names.contains(column.name)) {
-      const uint32_t bit_count = profile.has_large_floats() ? 0 : count_significant_bits(cells);
-      if (bit_count > std::numeric_limits<float>::digits) profile.set_integer_bit_count(bit_count);
-      profile.set_unused_separators(find_unused_separators(entry->second));
-      add_contained_separators(entry->second, max_hash_count, profile);
+    const bool is_categorical = column.type == ColumnType::kCategorical;
+    const bool had_large_floats = previous_columns[index].has_large_floats;
+    const bool has_floats = is_categorical && schema.reading_version() >= 3 &&
+                            ((had_large_floats && schema.is_declared()) || may_be_floats(cells));
+    profile.set_has_large_floats(has_floats &&
+                                 (had_large_floats || stores_large_floats(entry->second)));
+    if (is_categorical && !changed_names.contains(column.name)) {
+      if (!profile.has_large_floats()) {
+        constexpr uint32_t kFloatBitCount = std::numeric_limits<float>::digits;
+        profile.set_has_float_texts(has_floats && absl::c_any_of(cells, is_inexact_float));
+        const uint32_t bit_count = std::max(count_significant_bits(cells),
+                                            profile.has_float_texts() ? kFloatBitCount + 1 : 0);
+        if (bit_count > kFloatBitCount) profile.set_integer_bit_count(bit_count);
+      }
+      add_list_separators(entry->second, profile);
     }
     if (profile.ByteSizeLong() == 0) continue;
     profile.set_name(column.name);
@@ -253,6 +197,7 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
     if (entry != sample.end() && !entry->second.cells.empty()) {
       if (!profile.has_version_2_keys() && !profile.has_version_3_keys()) continue;
       profile.clear_has_large_floats();
+      profile.clear_has_float_texts();
       profile.clear_integer_bit_count();
     }
     if (schema.format() == pb::FORMAT_CSV) merge_column_profile(profile, schema);

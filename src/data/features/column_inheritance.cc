@@ -77,6 +77,7 @@ void merge_column_profile(const pb::ColumnProfile& source_profile, pb::InputSche
   if (profile.name().empty()) profile.set_name(source_profile.name());
   if (source_profile.has_version_2_keys()) profile.set_has_version_2_keys(true);
   if (source_profile.has_version_3_keys()) profile.set_has_version_3_keys(true);
+  if (source_profile.has_float_texts()) profile.set_has_float_texts(true);
   // A column has either large floats or exact identifiers, which must never be rounded.
   profile.set_integer_bit_count(
       std::max(profile.integer_bit_count(), source_profile.integer_bit_count()));

@@ -242,12 +242,22 @@ class ColumnResolver {
       NameSet filled_names = make_filled_names(schema_);
       mark_unused_columns(headers_, options_);
       RETURN_IF_ERROR(add_new_columns());
+      if (schema_.feature_columns().empty()) require_first_file_columns();
       RETURN_IF_ERROR(record_filled_columns(std::move(filled_names)));
       RETURN_IF_ERROR(resolve_list_separator());
     }
     for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_feature_columns(header));
     if (!schema_.feature_columns().empty()) return check_sampled_cells();
     return make_header_error(headers_.front(), "found no feature column (is --separator needed?)");
+  }
+
+  // As at a first training, if a warm start has dropped every column that was not optional.
+  void require_first_file_columns() {
+    const NameSet names(headers_.front().layout.column_names());
+    for (const std::string& name : std::exchange(*schema_.mutable_optional_columns(), {})) {
+      *(names.contains(name) ? schema_.add_feature_columns() : schema_.add_optional_columns()) =
+          name;
+    }
   }
 
   // filled_names are those of the model and of the converted files.

@@ -112,6 +112,7 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
   for (const pb::ColumnProfile& profile : schema.profiles()) {
     Column& column = table.get_column(profile.name());
     column.has_large_floats = schema.reading_version() >= 3 && profile.has_large_floats();
+    column.has_float_texts = profile.has_float_texts();
     column.integer_bit_count = profile.integer_bit_count();
     column.duration_unit_ns = profile.duration_unit_ns();
     column.unused_separators = profile.unused_separators();

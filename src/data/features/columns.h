@@ -45,6 +45,7 @@ struct Column {
   bool has_numbers = false;
   bool ignores_partition_zeros = false;
   bool has_large_floats = false;
+  bool has_float_texts = false;
   uint32_t integer_bit_count = 0;
   uint32_t duration_unit_ns = 0;
   std::string unused_separators = {};

@@ -230,6 +230,15 @@ Status check_same_column_types(const pb::InputSchema& model_schema,
     const Column& actual = input.get_columns()[*index];
     RETURN_IF_ERROR(check_same_duration_unit(expected.name, actual.duration_unit_ns,
                                              expected.duration_unit_ns));
+    if (((actual.has_large_floats && expected.has_float_texts) ||
+         (actual.has_float_texts && expected.has_large_floats)) &&
+        !NameSet(input_schema.changed_columns()).contains(expected.name)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "column {} has both 32-bit floats above 2^24 and their shortest texts, "
+                        "whose keys differ; convert the text with the --model or --schema of the "
+                        "floats",
+                        quote_text(expected.name));
+    }
     std::string actual_type = describe_type(actual);
     std::string expected_type = describe_type(expected);
     if (have_other_boolean_keys(actual, expected) || have_other_boolean_keys(expected, actual)) {
@@ -332,12 +341,17 @@ Status check_converted_columns(const pb::InputSchema& binary_schema,
 Status apply_model_schema(InputOptions& options) {
   pb::InputSchema& schema = options.schema;
   RETURN_IF_ERROR(validate_options(schema));
+  if (options.label_type == pb::LABEL_IGNORED && !schema.weight_column().empty() &&
+      schema.row_start() == pb::ROW_START_UNDECLARED) {
+    schema.set_row_start(pb::ROW_START_LABEL_WEIGHT);
+  }
   // Synthetic rows have the same keys in every format that `generate` writes.
   if (options.model_schema && !is_text_format(options.model_schema->format())) {
     options.model_schema.reset();
   }
   if (!options.model_schema) {
     schema.set_reading_version(kReadingVersion);
+    schema.set_sampled_quotes(std::max(schema.sampled_quotes(), pb::QUOTES_UNKNOWN));
     remove_duplicates(schema);
     return {};
   }
@@ -353,10 +367,6 @@ Status apply_model_schema(InputOptions& options) {
   if (options.is_scoring) {
     schema = model_schema;
     schema.set_negative_sampling_rate(model_schema.validation_negative_sampling_rate());
-    if (options.label_type == pb::LABEL_IGNORED) {
-      *schema.mutable_weight_detection() = options.weight_detection;
-      schema.mutable_weight_detection()->set_is_inherited(given_schema.weight_column().empty());
-    }
   } else {
     schema = get_warm_start_schema(model_schema, given_schema);
   }

@@ -55,15 +55,11 @@ Status check_list_text(const Column& column, std::string_view text, char list_se
   if (column.unused_separators.empty()) return {};
   const size_t index = text.find_first_of(column.unused_separators);
   if (index == std::string_view::npos || is_split_list(column, text, list_separator)) return {};
-  return make_joined_list_error(column, text, text[index]);
-}
-
-Status make_joined_list_error(const Column& column, std::string_view text, char separator) {
   return make_error(ErrorCode::kInvalidArgument,
                     "column {} is the text {}; expected a list (--list-columns {} "
                     "--list-separator {} splits the text); {}",
                     quote_text(column.name), quote_text(text), column.name,
-                    quote_text({&separator, 1}), describe_change_options(column.name));
+                    quote_text(text.substr(index, 1)), describe_change_options(column.name));
 }
 
 }  // namespace spotps::data

@@ -23,6 +23,4 @@ bool is_split_list(const Column& column, std::string_view text, char list_separa
 // Fails if the column was stored as a list, and text joins elements with another separator.
 Status check_list_text(const Column& column, std::string_view text, char list_separator);
 
-Status make_joined_list_error(const Column& column, std::string_view text, char separator);
-
 }  // namespace spotps::data

@@ -13,11 +13,17 @@ size_t skip_blanks(std::string_view text, size_t index, char separator) {
   return index;
 }
 
+bool has_backslash_escapes(QuoteSyntax syntax) {
+  return syntax == QuoteSyntax::kBackslash || syntax == QuoteSyntax::kStrictBackslash;
+}
+
 size_t find_closing_quote(std::string_view text, size_t opening_index, QuoteSyntax syntax) {
-  if (syntax == QuoteSyntax::kBackslash) {
+  if (has_backslash_escapes(syntax)) {
     for (size_t index = opening_index + 1; index < text.size(); ++index) {
       if (text[index] == '"') return index;
-      index += text[index] == '\\';
+      if (text[index] != '\\' || ++index == text.size()) continue;
+      if (syntax == QuoteSyntax::kStrictBackslash && text[index] != '"' && text[index] != '\\')
+        break;
     }
     return kNotFound;
   }
@@ -111,7 +117,7 @@ Status CellSplitter::make_quote_error(bool is_closed) const {
 }
 
 std::string_view CellSplitter::unescape_quotes(std::string_view text, QuoteSyntax syntax) {
-  const char escape = syntax == QuoteSyntax::kBackslash ? '\\' : '"';
+  const char escape = has_backslash_escapes(syntax) ? '\\' : '"';
   if (text.find(escape) == kNotFound) return text;
   const size_t begin = unescaped_text_.size();
   for (size_t index = 0; index < text.size(); ++index) {

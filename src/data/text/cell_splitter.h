@@ -13,10 +13,11 @@
 namespace spotps::data {
 
 enum class QuoteSyntax {
-  kDouble,     // RFC 4180: "" within a quoted cell is a quote.
-  kBackslash,  // Spark: \" is a quote, and \\ is a backslash.
-  kLenient,    // As kDouble, but a cell that is not quoted properly is literal text.
-  kNone,       // Every cell is literal text.
+  kDouble,           // RFC 4180: "" within a quoted cell is a quote.
+  kBackslash,        // Spark: \" is a quote, and \\ is a backslash.
+  kStrictBackslash,  // As kBackslash, but any other backslash in a quoted cell is an error.
+  kLenient,          // As kDouble, but a cell that is not quoted properly is literal text.
+  kNone,             // Every cell is literal text.
 };
 
 // Returns the syntax that is tried first.

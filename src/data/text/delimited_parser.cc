@@ -44,6 +44,7 @@ class DelimitedParser final : public RowParser {
   Status parse_row(std::string_view row, BatchBuilder& builder) override {
     if (checks_multiline_rows_) RETURN_IF_ERROR(splitter_.check_joined_lines(row));
     const Status split_status = splitter_.split_row(row);
+    if (split_status.ok()) RETURN_IF_ERROR(splitter_.resolve_backslashes(row));
     const Cells cells = splitter_.get_cells();
     const bool has_quote_error = !split_status.ok() && row.find('"') != std::string_view::npos;
     if (!has_quote_error && absl::c_all_of(cells, std::mem_fn(&std::string_view::empty))) {

@@ -52,6 +52,7 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
       splitter_(separator_.front()),
       syntax_(get_quote_syntax(schema.quoting())),
       detects_syntax_(layout.version() > 0 && schema.quoting() == pb::QUOTING_DETECT),
+      sampled_quotes_(detects_syntax_ ? schema.sampled_quotes() : pb::QUOTES_UNSET),
       has_decimal_comma_(schema.decimal_separator() == ","),
       has_trailing_separator_(layout.has_trailing_separator()) {
   const std::vector<Column> columns = make_columns(schema, layout);
@@ -94,6 +95,40 @@ Status RowSplitter::split_row(std::string_view row) {
       column_count_ == 1 ? " (pass another --separator if it is part of the cell)" : "");
 }
 
+Status RowSplitter::resolve_backslashes(std::string_view row) {
+  if (sampled_quotes_ == pb::QUOTES_UNSET || row.find("\\\\") == kNotFound ||
+      row.find('"') == kNotFound) {
+    return {};
+  }
+  const bool is_double = try_syntax(row, QuoteSyntax::kDouble);
+  if (is_double && sampled_quotes_ == pb::QUOTES_DOUBLE) return {};
+  const std::vector<std::string> double_cells(cells_.begin(), cells_.end());
+  if (!try_syntax(row, QuoteSyntax::kStrictBackslash)) return split_row(row);
+  // In a file with RFC 4180's escapes, \" may be the only escape, as in R's write.table.
+  if (is_double
+          ? sampled_quotes_ == pb::QUOTES_BACKSLASH || std::ranges::equal(cells_, double_cells)
+          : sampled_quotes_ != pb::QUOTES_DOUBLE) {
+    return {};
+  }
+  return {ErrorCode::kFailedPrecondition,
+          "\\\\ in a quoted cell may be two backslashes (pass --quoting double) or an escaped one "
+          "(pass --quoting backslash)"};
+}
+
+pb::SampledQuotes RowSplitter::classify_quotes(std::string_view row) {
+  const bool is_double = try_syntax(row, QuoteSyntax::kDouble);
+  const bool is_backslash = try_syntax(row, QuoteSyntax::kStrictBackslash);
+  if (is_double != is_backslash) return is_double ? pb::QUOTES_DOUBLE : pb::QUOTES_BACKSLASH;
+  bool is_literal = true;
+  for (std::string_view text = row; is_literal && !text.empty();) {
+    const std::string_view line = take_line(text);
+    is_literal = trim_blanks(line).empty() ||
+                 (is_complete_row(line, "", true) && try_syntax(line, QuoteSyntax::kNone));
+  }
+  if (is_double) return is_literal ? pb::QUOTES_UNKNOWN : pb::QUOTES_ENCLOSING;
+  return is_literal ? pb::QUOTES_LITERAL : pb::QUOTES_UNSET;
+}
+
 std::optional<std::string_view> RowSplitter::get_label_cell() const {
   return label_index_ ? std::optional(cells_[*label_index_]) : std::nullopt;
 }
@@ -113,7 +148,9 @@ Status RowSplitter::check_joined_lines(std::string_view row) {
   if (row.find('\n') == kNotFound || !split_row(row).ok()) return {};
   if (has_only_json_newlines(cells_)) return {};
   const std::string label(get_label_cell().value_or(""));
-  const bool has_stray_quotes = has_literal_quote(row, cells_);
+  const bool has_stray_quotes = has_literal_quote(row, cells_) ||
+                                sampled_quotes_ == pb::QUOTES_UNKNOWN ||
+                                sampled_quotes_ == pb::QUOTES_LITERAL;
   const auto take_complete_row = [&](std::string_view& text) {
     const std::string_view line = take_line(text);
     return !trim_blanks(line).empty() && is_complete_row(line, label, has_stray_quotes);

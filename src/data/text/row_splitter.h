@@ -11,14 +11,22 @@ namespace spotps::data {
 
 // Splits the rows of a Criteo or CSV file into one cell for each column.
 //
-// Without --quoting, a row that is not valid RFC 4180 is tried with Spark's escapes and then with
-// literal quotes. The choice depends on the row alone, so a row has the same cells in every file.
+// Without --quoting, a row is read in the syntax in which it is valid: RFC 4180, else with Spark's
+// escapes, else with literal quotes. Between two valid readings the schema's sampled_quotes decide,
+// or the row is refused. The cells thus depend only on the schema and the row.
 class RowSplitter {
  public:
   RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& layout);
 
   // Returns kFailedPrecondition if the row may continue on the next line.
   Status split_row(std::string_view row);
+
+  // Follows a successful split_row. Gives \\ in a quoted cell the meaning that the schema has for
+  // it. Returns kFailedPrecondition if that does not decide.
+  Status resolve_backslashes(std::string_view row);
+
+  // Returns what row shows about its writer, or QUOTES_UNSET if it is malformed in every syntax.
+  pb::SampledQuotes classify_quotes(std::string_view row);
 
   // After an error, the cells that were found.
   std::span<const std::string_view> get_cells() const { return cells_; }
@@ -53,6 +61,7 @@ class RowSplitter {
   CellSplitter splitter_;
   QuoteSyntax syntax_;
   bool detects_syntax_;
+  pb::SampledQuotes sampled_quotes_;
   bool has_decimal_comma_;
   bool accepts_unclosed_quotes_;
   bool has_trailing_separator_;

@@ -16,7 +16,9 @@ inline constexpr uint32_t kLayoutVersion = 1;
 struct TextHeader {
   bool is_empty = false;  // Only blank lines; the other fields are unset.
   bool is_compressed = false;
-  bool has_multiline_rows = false;  // Set by the caller; see detect_multiline_rows.
+  // These two are set by sample_quotes.
+  bool has_multiline_rows = false;
+  pb::SampledQuotes sampled_quotes = pb::QUOTES_UNKNOWN;
   pb::TextLayout layout;
   uint64_t data_offset = 0;  // In the decompressed text.
   std::string location;      // "path:line" of the header or the first row.

@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kNotFound = std::string_view::npos;
 constexpr uint64_t kMaxWindowCount = 8;
+constexpr uint64_t kMaxClassifiedSize = 2 << 20;  // Of a file's rows with quotes.
 
 // Returns the byte ranges that are sampled of a text whose rows take data_size bytes.
 std::vector<object_store::ByteRange> select_window_ranges(uint64_t data_offset, uint64_t data_size,
@@ -105,38 +106,15 @@ bool skip_to_quoted_line(std::string_view& text) {
   return true;
 }
 
-}  // namespace
-
-void TextReservoir::add_chunk(std::string_view text) {
-  constexpr size_t kCapacity = 32;
-  constexpr size_t kWindowSize = 16 << 10;
-  // The start of a file is sampled anyway.
-  const uint64_t chunk_index = chunk_count_++;
-  if (chunk_index == 0 || chunk_index % chunks_per_window_ != 0) return;
-  windows_.emplace_back(text.substr(0, text.find('\n', kWindowSize)));
-  if (windows_.size() < kCapacity) return;
-  for (size_t index = 0; index < kCapacity / 2; ++index)
-    windows_[index].swap(windows_[2 * index + 1]);
-  windows_.resize(kCapacity / 2);
-  chunks_per_window_ *= 2;
-}
-
-Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::ByteSource& source,
-                                   const TextHeader& header, const pb::InputSchema& schema,
-                                   uint64_t sample_size) {
-  if (schema.format() != pb::FORMAT_CSV || schema.quoting() == pb::QUOTING_NONE) return false;
-  if (schema.multiline_rows()) return true;
-  RowSplitter splitter(schema, header.layout);
-  if (header.is_compressed && !splitter.accepts_unclosed_quotes()) return true;
-  ASSIGN_OR_RETURN(const std::vector<std::string> windows,
-                   read_windows(file, source, header, sample_size));
+bool detect_multiline_rows(std::span<const std::string> windows, const TextHeader& header,
+                           pb::Quoting quoting, RowSplitter& splitter) {
   const char separator = header.layout.separator().front();
   bool has_stray_quote = false;
   for (std::string_view text : windows) {
     while (skip_to_quoted_line(text)) {
       const std::string_view terminated_line = text.substr(0, text.find('\n') + 1);
       const std::string_view line = take_line(text);
-      if (text.empty() || find_row_end(terminated_line, separator, schema.quoting()) != kNotFound) {
+      if (text.empty() || find_row_end(terminated_line, separator, quoting) != kNotFound) {
         continue;
       }
       // The quote is stray if its line and the line of the next quote are rows by themselves.
@@ -155,6 +133,77 @@ Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::Byte
     }
   }
   return header.is_compressed && !has_stray_quote;
+}
+
+// Sets header.sampled_quotes. Returns whether the lines of some valid row are also rows.
+bool classify_rows(std::span<const std::string> windows, RowSplitter& splitter,
+                   TextHeader& header) {
+  const char separator = header.layout.separator().front();
+  bool has_two_readings = false;
+  for (std::string_view text : windows) {
+    for (uint64_t size = 0;
+         size < kMaxClassifiedSize / windows.size() && skip_to_quoted_line(text);) {
+      std::string_view row = text.substr(0, find_row_end(text, separator, pb::QUOTING_DETECT));
+      size += std::min(row.size(), text.find('\n'));
+      pb::SampledQuotes quotes = splitter.classify_quotes(trim_line(row));
+      if (quotes == pb::QUOTES_UNSET) {
+        row = row.substr(0, row.find('\n'));
+        quotes = splitter.classify_quotes(trim_line(row));
+      }
+      text.remove_prefix(std::min(row.size() + 1, text.size()));
+      has_two_readings |= quotes == pb::QUOTES_UNKNOWN && row.find('\n') != kNotFound;
+      // Text between tabs is never quoted by a writer that leaves stray quotes.
+      if (quotes == pb::QUOTES_LITERAL && splitter.accepts_unclosed_quotes()) {
+        header.sampled_quotes = quotes;
+        return false;
+      }
+      header.sampled_quotes = std::max(header.sampled_quotes, quotes);
+    }
+  }
+  return has_two_readings;
+}
+
+}  // namespace
+
+void TextReservoir::add_chunk(std::string_view text) {
+  constexpr size_t kCapacity = 32;
+  constexpr size_t kWindowSize = 16 << 10;
+  // The start of a file is sampled anyway.
+  const uint64_t chunk_index = chunk_count_++;
+  if (chunk_index == 0 || chunk_index % chunks_per_window_ != 0) return;
+  windows_.emplace_back(text.substr(0, text.find('\n', kWindowSize)));
+  if (windows_.size() < kCapacity) return;
+  for (size_t index = 0; index < kCapacity / 2; ++index)
+    windows_[index].swap(windows_[2 * index + 1]);
+  windows_.resize(kCapacity / 2);
+  chunks_per_window_ *= 2;
+}
+
+Status sample_quotes(const pb::InputFile& file, object_store::ByteSource& source,
+                     const pb::InputSchema& schema, uint64_t sample_size, TextHeader& header) {
+  if (schema.format() != pb::FORMAT_CSV || schema.quoting() == pb::QUOTING_NONE) return {};
+  RowSplitter splitter(schema, header.layout);
+  header.has_multiline_rows =
+      schema.multiline_rows() || (header.is_compressed && !splitter.accepts_unclosed_quotes());
+  const bool classifies_rows =
+      schema.quoting() == pb::QUOTING_DETECT && schema.sampled_quotes() != pb::QUOTES_UNSET;
+  if (header.has_multiline_rows && (!classifies_rows || schema.is_declared())) return {};
+  if (header.has_multiline_rows && header.is_compressed) {
+    sample_size = std::min(sample_size, kMaxClassifiedSize);
+  }
+  ASSIGN_OR_RETURN(const std::vector<std::string> windows,
+                   read_windows(file, source, header, sample_size));
+  header.has_multiline_rows = header.has_multiline_rows ||
+                              detect_multiline_rows(windows, header, schema.quoting(), splitter);
+  if (!classifies_rows) return {};
+  const bool has_two_readings = classify_rows(windows, splitter, header);
+  // Such lines are rows if the writer leaves stray quotes, or is unknown and each has a label.
+  // Otherwise they are joined, and RowSplitter::check_joined_lines refuses them.
+  const pb::SampledQuotes quotes =
+      header.sampled_quotes == pb::QUOTES_UNKNOWN ? schema.sampled_quotes() : header.sampled_quotes;
+  header.has_multiline_rows |= has_two_readings && quotes != pb::QUOTES_LITERAL &&
+                               (quotes != pb::QUOTES_UNKNOWN || !splitter.has_label_column());
+  return {};
 }
 
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,

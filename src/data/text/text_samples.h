@@ -25,11 +25,11 @@ class TextReservoir {
   uint64_t chunks_per_window_ = 1;
 };
 
-// Whether a quoted cell may continue on the next line. An uncompressed file must show such a cell;
-// a compressed file, which is read sequentially anyway, must only lack stray quotes.
-Result<bool> detect_multiline_rows(const pb::InputFile& file, object_store::ByteSource& source,
-                                   const TextHeader& header, const pb::InputSchema& schema,
-                                   uint64_t sample_size);
+// Sets the header's sampled_quotes, and has_multiline_rows if a quoted cell may continue on the
+// next line. An uncompressed file must show such a cell; a compressed file, which is read
+// sequentially anyway, must only lack stray quotes.
+Status sample_quotes(const pb::InputFile& file, object_store::ByteSource& source,
+                     const pb::InputSchema& schema, uint64_t sample_size, TextHeader& header);
 
 // Also samples the windows of reservoir. If decompresses_file is set, a compressed file is
 // decompressed twice to its end, and has the sample of its uncompressed text.

@@ -127,11 +127,22 @@ bool is_struct_member(std::string_view column_name, std::string_view struct_name
          data::equals_ignoring_case(column_name.substr(0, struct_name.size()), struct_name);
 }
 
+// A single text does not show whether it is one element of a stored list, or several. A model of
+// release 0.4.0, which has element_hashes, keeps reading it as one.
+pb::InputSchema forbid_contained_separators(pb::InputSchema schema) {
+  for (pb::ColumnProfile& profile : *schema.mutable_profiles()) {
+    if (profile.element_hashes().empty()) {
+      profile.mutable_unused_separators()->append(profile.contained_separators());
+    }
+  }
+  return schema;
+}
+
 }  // namespace
 
 NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema,
                                  std::function<bool(uint64_t)> has_key)
-    : encoder_(schema),
+    : encoder_(forbid_contained_separators(schema)),
       format_(schema.format()),
       is_version_0_csv_(format_ == pb::FORMAT_CSV && schema.reading_version() == 0),
       has_key_(std::move(has_key)),

@@ -35,21 +35,6 @@ bool ModelScorer::has_key(uint64_t key) const {
   return record != nullptr;
 }
 
-pb::WeightDetection ModelScorer::make_weight_detection() const {
-  pb::WeightDetection detection;
-  detection.set_label_type(get_model(settings_.kind()).get_label_type());
-  // Any index is a valid rating, so an absent one may be a new user.
-  if (detection.label_type() != pb::LABEL_BINARY) return detection;
-  // The label -1 is the intercept's key.
-  detection.add_absent_indexes(UINT64_MAX);
-  std::vector<float> values(get_model(settings_.kind()).get_row_dimension(settings_));
-  for (const uint64_t key : {0, 1}) {
-    index_.read_values({&key, 1}, values);
-    if (std::ranges::count(values, 0) == std::ssize(values)) detection.add_absent_indexes(key);
-  }
-  return detection;
-}
-
 bool ModelScorer::uses_fields() const {
   return get_model(settings_.kind()).needs_input_fields(settings_);
 }

@@ -29,8 +29,6 @@ class ModelScorer {
 
   bool has_key(uint64_t key) const;
 
-  pb::WeightDetection make_weight_detection() const;
-
   bool uses_fields() const;
 
   // Appends one prediction for each row.

@@ -173,6 +173,7 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
     schema.clear_filled_fractions();
     schema.clear_partly_empty_columns();
     schema.clear_unfilled_field_indexes();
+    schema.clear_sampled_quotes();
     settings["format"] = describe_schema(schema);
   }
   return settings;
