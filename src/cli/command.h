@@ -29,5 +29,6 @@ void add_predict_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_convert_command(CLI::App& app);
+void add_schema_command(CLI::App& app);
 
 }  // namespace spotps::cli

@@ -2,10 +2,12 @@
 
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
 
 #include <cmath>
 #include <limits>
 
+#include "cli/schema_file.h"
 #include "data/features/column_names.h"
 
 namespace spotps::cli {
@@ -143,6 +145,44 @@ void add_syntax_options(CLI::App& command, pb::InputSchema& schema) {
       ->group(kGroup);
 }
 
+// Follows the other options, whose callbacks run first and override the file's dialect.
+void add_schema_option(CLI::App& command, pb::InputSchema& schema) {
+  const auto merge_file = [&schema](const std::string& path) {
+    Result<pb::InputSchema> declared = read_schema_file(path);
+    if (!declared.ok()) throw CLI::ValidationError("--schema", declared.status().message());
+    const pb::InputFormat format = schema.format();
+    if (format != pb::FORMAT_DETECT && format != pb::FORMAT_PARQUET &&
+        format != pb::FORMAT_BINARY && format != declared->format()) {
+      throw CLI::ValidationError("--schema", path + " has another format than --format");
+    }
+    if (!schema.headerless_columns().empty()) declared->clear_headerless_columns();
+    declared->MergeFrom(schema);
+    schema = *std::move(declared);
+  };
+  CLI::Option* option = command
+                            .add_option_function<std::string>(
+                                "--schema", merge_file,
+                                "A YAML file as `spotps schema` prints it (default: inferred)")
+                            ->type_name("FILE")
+                            ->group(kGroup);
+  for (const char* name : {"--label-column", "--weight-column", "--feature-columns",
+                           "--ignore-columns", "--categorical-columns", "--numeric-columns",
+                           "--real-columns", "--list-columns", "--cross"}) {
+    option->excludes(name);
+  }
+}
+
+void log_inferred_schema(const pb::InputSchema& schema) {
+  constexpr int kMaxColumnCount = 100;
+  if (schema.feature_columns_size() > kMaxColumnCount) {
+    spdlog::info("inferred a schema of {} feature columns, which `spotps schema` prints",
+                 schema.feature_columns_size());
+  } else if (schema.format() != pb::FORMAT_DETECT) {
+    const std::string text = format_schema(schema);
+    spdlog::info("inferred this schema:\n{}", text.substr(0, text.size() - 1));
+  }
+}
+
 }  // namespace
 
 const std::map<std::string, pb::InputFormat>& get_input_formats() {
@@ -185,6 +225,8 @@ CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options) {
   add_column_options(command, options.schema);
   add_weight_options(command, options.schema);
   add_syntax_options(command, options.schema);
+  add_schema_option(command, options.schema);
+  options.report_schema = log_inferred_schema;
   return data_option;
 }
 

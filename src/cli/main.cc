@@ -56,6 +56,7 @@ int main(int argc, char** argv) {
   spotps::cli::add_export_command(app);
   spotps::cli::add_generate_command(app);
   spotps::cli::add_convert_command(app);
+  spotps::cli::add_schema_command(app);
 
   return spotps::cli::run_command_line(app, argc, argv);
 }

@@ -462,10 +462,20 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
   });
 }
 
-}  // namespace
+// Returns the resolved schema with the separator of the text files, if they have a single one.
+pb::InputSchema add_detected_separator(const std::vector<Candidate>& candidates,
+                                       pb::InputSchema schema) {
+  std::set<std::string> separators;
+  for (const Candidate& candidate : candidates)
+    separators.insert(candidate.header.layout.separator());
+  separators.erase("");
+  if (separators.size() == 1 && schema.separator().empty())
+    schema.set_separator(*separators.begin());
+  return schema;
+}
 
-Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
-                                                  const std::string& scratch_directory) {
+// Resolves options.schema.
+Result<std::vector<Candidate>> resolve_candidates(InputOptions& options) {
   const pb::InputSchema given_schema = options.schema;
   RETURN_IF_ERROR(apply_model_schema(options));
   ASSIGN_OR_RETURN(std::vector<Candidate> candidates, list_candidates(options));
@@ -473,6 +483,26 @@ Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
   RETURN_IF_ERROR(resolve_schema(candidates, options));
+  if (options.report_schema && options.is_read_by_workers && !options.model_schema &&
+      !options.schema.is_declared()) {
+    options.report_schema(add_detected_separator(candidates, options.schema));
+  }
+  return candidates;
+}
+
+}  // namespace
+
+Result<pb::InputSchema> infer_input_schema(InputOptions options) {
+  if (options.locations.size() == 1 && options.locations[0].starts_with(kSyntheticPrefix)) {
+    return pb::InputSchema();
+  }
+  ASSIGN_OR_RETURN(const std::vector<Candidate> candidates, resolve_candidates(options));
+  return add_detected_separator(candidates, options.schema);
+}
+
+Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,
+                                                  const std::string& scratch_directory) {
+  ASSIGN_OR_RETURN(std::vector<Candidate> candidates, resolve_candidates(options));
   RETURN_IF_ERROR(convert_candidates(candidates, options, scratch_directory));
   std::vector<SplittableFile> files;
   for (Candidate& candidate : candidates) {

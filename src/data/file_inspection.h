@@ -17,6 +17,10 @@ struct SplittableFile {
   uint64_t reader_byte_count = 0;
 };
 
+// Returns the schema that inspect_files resolves, without converting a file. It has no format if
+// the input is empty or synthetic.
+Result<pb::InputSchema> infer_input_schema(InputOptions options);
+
 // Lists the files of options.locations in order, determines their formats, and converts those that
 // cannot be split. Omits empty and repeated files. Resolves options.schema.
 Result<std::vector<SplittableFile>> inspect_files(InputOptions& options,

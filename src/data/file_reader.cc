@@ -44,7 +44,6 @@ Status check_columns(const pb::Manifest& manifest, const TextHeader& header) {
 // Returns whether the file may have rows.
 Result<bool> inspect_file(OpenFile& file) {
   pb::InputSchema schema = file.manifest.schema();
-  schema.set_is_declared(true);  // Planning has inferred all of it.
   // Only the directories that the schema names are columns.
   const std::vector<HivePartition> partitions = parse_hive_partitions(file.entry.location());
   ASSIGN_OR_RETURN(FileHeader header, read_file_header(file.entry, *file.source,

@@ -23,6 +23,12 @@ inline bool equals_ignoring_case(std::string_view left, std::string_view right) 
          absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
 }
 
+// As std::erase_if, for a repeated field of names or columns.
+template <typename Elements, typename Predicate>
+void remove_elements(Elements& elements, Predicate is_removed) {
+  elements.erase(std::remove_if(elements.begin(), elements.end(), is_removed), elements.end());
+}
+
 class NameSet {
  public:
   NameSet() = default;

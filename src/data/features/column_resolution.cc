@@ -426,6 +426,11 @@ class ColumnResolver {
     }
     const Result<std::string> separator = detect_list_separator(cells);
     if (!separator.ok()) return make_column_error(headers_.front(), separator.status().message());
+    if (schema_.is_declared() && !separator->empty() && *separator != "|") {
+      return make_column_error(
+          headers_.front(), fmt::format("list cells contain {}, and --schema has no list_separator",
+                                        quote_text(*separator)));
+    }
     schema_.set_list_separator(*separator);
     return {};
   }
@@ -437,8 +442,9 @@ class ColumnResolver {
     for (const std::string& name : schema_.feature_columns()) {
       if (names.contains(name)) continue;
       return make_header_error(
-          header, fmt::format("the feature column {} is missing (--ignore-columns drops a column)",
-                              quote_text(name)));
+          header, fmt::format("the feature column {} is missing ({})", quote_text(name),
+                              schema_.is_declared() ? "--schema declares it"
+                                                    : "--ignore-columns drops a column"));
     }
     return {};
   }

@@ -10,7 +10,7 @@ namespace spotps::data {
 
 void mark_unused_columns(std::span<const TableHeader> headers, InputOptions& options) {
   pb::InputSchema& schema = options.schema;
-  const bool has_selection = !schema.selected_columns().empty();
+  const bool has_selection = schema.is_declared() || !schema.selected_columns().empty();
   // Release 0.1.0 stored no columns for binary input.
   const bool has_model = options.model_schema && !options.model_schema->feature_columns().empty();
   if (!has_selection && !has_model) return;

@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "data/features/declared_columns.h"
 #include "data/features/duration_units.h"
 #include "data/features/feature_encoder.h"
 #include "data/text/tokens.h"
@@ -111,18 +112,13 @@ Status validate_options(const pb::InputSchema& schema) {
   return {};
 }
 
-template <typename Elements, typename Predicate>
-void remove_elements(Elements& elements, Predicate is_removed) {
-  elements.erase(std::remove_if(elements.begin(), elements.end(), is_removed), elements.end());
-}
-
 // Returns the model's feature columns that given_schema's --feature-columns omits.
 NameList list_unselected_columns(const pb::InputSchema& model_schema,
                                  const pb::InputSchema& given_schema) {
   NameList names;
-  if (given_schema.selected_columns().empty() || model_schema.format() != pb::FORMAT_CSV)
-    return names;
-  const NameSet selected_names(given_schema.selected_columns());
+  const NameList selection = list_selected_columns(given_schema);
+  if (selection.empty() || model_schema.format() != pb::FORMAT_CSV) return names;
+  const NameSet selected_names(selection);
   for (const Column& column : make_feature_columns(model_schema)) {
     if (!selected_names.contains(column.name) &&
         !equals_ignoring_case(column.name, given_schema.weight_column())) {
@@ -277,6 +273,10 @@ std::vector<std::string> list_version_dependent_columns(const pb::InputSchema& s
   std::vector<std::string> names;
   if (schema.reading_version() == other_version) return names;
   const bool has_version_0 = schema.reading_version() == 0 || other_version == 0;
+  // A declared column does not record whether it depends on version 0.
+  if (other_version == 0 && schema.is_declared()) {
+    names.assign(schema.feature_columns().begin(), schema.feature_columns().end());
+  }
   for (const pb::InferredColumn& column : schema.inferred_columns()) {
     if (has_version_0 && column.depends_on_reading_version()) names.push_back(column.name());
   }
@@ -311,13 +311,23 @@ Status check_converted_columns(const pb::InputSchema& binary_schema,
                                const std::optional<pb::InputSchema>& model_schema) {
   NameList names;
   for (const Column& column : make_feature_columns(binary_schema)) *names.Add() = column.name;
+  if (given_schema.is_declared() && !given_schema.feature_columns().empty()) {
+    pb::InputSchema declared_schema = given_schema;
+    declared_schema.set_format(pb::FORMAT_CSV);
+    declared_schema.set_reading_version(binary_schema.reading_version());
+    RETURN_IF_ERROR(check_same_keys(declared_schema, binary_schema));
+    const NameList declared_names = list_selected_columns(given_schema);
+    if (NameSet(declared_names).contains_all(names)) return {};
+    return make_option_error("the columns of --schema", get_lowercase_names(names),
+                             get_lowercase_names(declared_names));
+  }
   if (const NameList& selected_names = given_schema.selected_columns(); !selected_names.empty()) {
     if (NameSet(names) == NameSet(selected_names)) return {};
     return make_option_error("--feature-columns", get_lowercase_names(names),
                              get_lowercase_names(selected_names));
   }
   if (!model_schema || model_schema->feature_columns().empty() ||
-      !binary_schema.selected_columns().empty()) {
+      !list_selected_columns(binary_schema).empty()) {
     return {};
   }
   const FeatureEncoder model(*model_schema);
@@ -358,10 +368,12 @@ Status apply_model_schema(InputOptions& options) {
   const pb::InputSchema& model_schema = *options.model_schema;
   RETURN_IF_ERROR(check_reading_version(model_schema));
   RETURN_IF_ERROR(check_given_types(model_schema, schema));
+  RETURN_IF_ERROR(check_declared_columns(schema, model_schema, options.is_scoring));
   pb::InputSchema given_schema = schema;
   *given_schema.mutable_unused_columns() = list_unselected_columns(model_schema, schema);
   if (!given_schema.unused_columns().empty()) {
-    spdlog::warn("--feature-columns drops these columns of the model: {}",
+    spdlog::warn("{} drops these columns of the model: {}",
+                 schema.is_declared() ? "--schema" : "--feature-columns",
                  quote_text(absl::StrJoin(given_schema.unused_columns(), ", ")));
   }
   if (options.is_scoring) {
@@ -370,7 +382,6 @@ Status apply_model_schema(InputOptions& options) {
   } else {
     schema = get_warm_start_schema(model_schema, given_schema);
   }
-  if (!given_schema.headerless_columns().empty()) schema.clear_headerless_columns();
   schema.clear_selected_columns();
   schema.clear_changed_columns();
   const NameSet changed_names(given_schema.changed_columns());
@@ -378,7 +389,7 @@ Status apply_model_schema(InputOptions& options) {
     return changed_names.contains(profile.name());
   });
   inherit_duration_units(model_schema, schema);
-  schema.MergeFrom(given_schema);
+  merge_given_schema(given_schema, schema);
   if (!is_text_format(schema.format())) schema.set_format(model_schema.format());
   remove_duplicates(schema);
   return check_same_keys(model_schema, schema);
@@ -404,7 +415,7 @@ Status apply_binary_schema(const pb::InputSchema& binary_schema,
     RETURN_IF_ERROR(check_converted_columns(binary_schema, given_schema, options.model_schema));
     const pb::InputFormat format = schema.format();
     schema = binary_schema;
-    schema.MergeFrom(given_schema);
+    merge_given_schema(given_schema, schema);
     schema.set_format(format);
     if (options.model_schema) {
       schema.set_reading_version(options.model_schema->reading_version());

@@ -51,7 +51,8 @@ uint64_t estimate_large_page_sizes(ParquetTable& table, const pb::InputSchema& s
   for (int index = 0; index < std::ssize(columns); ++index) {
     const ParquetColumn& column = columns[index];
     if (ignored_names.contains(column.name) ||
-        (!schema.selected_columns().empty() && !named_columns.contains(column.name))) {
+        ((schema.is_declared() || !schema.selected_columns().empty()) &&
+         !named_columns.contains(column.name))) {
       continue;
     }
     if (column.page_size > min_size) total_size += column.page_size;

@@ -187,7 +187,7 @@ Status sample_quotes(const pb::InputFile& file, object_store::ByteSource& source
       schema.multiline_rows() || (header.is_compressed && !splitter.accepts_unclosed_quotes());
   const bool classifies_rows =
       schema.quoting() == pb::QUOTING_DETECT && schema.sampled_quotes() != pb::QUOTES_UNSET;
-  if (header.has_multiline_rows && (!classifies_rows || schema.is_declared())) return {};
+  if (header.has_multiline_rows && !classifies_rows) return {};
   if (header.has_multiline_rows && header.is_compressed) {
     sample_size = std::min(sample_size, kMaxClassifiedSize);
   }
