@@ -34,27 +34,32 @@ uint32_t count_significant_bits(std::span<const std::string> cells) {
   return bit_count;
 }
 
-// Whether every large number of cells may be a float's exact or shortest text.
-bool may_be_floats(std::span<const std::string> cells) {
-  return absl::c_all_of(cells, [](const std::string& cell) {
-    const double number = parse_double(cell).value_or(0);
-    return !exceeds_float_precision(number) || restore_float(number);
-  });
-}
-
-bool stores_large_floats(const ColumnSample& sample) {
-  bool has_floats = false;
+// Whether a file or an earlier input has stored large numbers as floats, and every large number of
+// sample may be a float's text.
+bool has_large_floats(const ColumnSample& sample, bool had_large_floats) {
+  bool has_floats = had_large_floats;
   sample.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
     has_floats |= file.kind == StoredKind::kFloat && absl::c_any_of(cells, [](const auto& cell) {
                     return exceeds_float_precision(parse_double(cell).value_or(0));
                   });
   });
-  return has_floats;
+  return has_floats && absl::c_all_of(sample.cells, [](const std::string& cell) {
+           const double number = parse_double(cell).value_or(0);
+           return !exceeds_float_precision(number) || restore_float(number);
+         });
 }
 
-bool is_inexact_float(const std::string& cell) {
-  const double number = parse_double(cell).value_or(0);
-  return exceeds_float_precision(number) && static_cast<float>(number) != number;
+// Whether cells may all be the texts of floats, and one is not the float's exact value.
+bool has_float_texts(std::span<const std::string> cells) {
+  bool is_inexact = false;
+  for (const std::string& cell : cells) {
+    const std::optional<double> number = contains_digit(cell) ? parse_double(cell) : 0;
+    if (number && !exceeds_float_precision(*number)) continue;
+    const std::optional<float> value = number ? restore_float(*number) : std::nullopt;
+    if (!value) return false;
+    is_inexact |= *value != *number;
+  }
+  return is_inexact;
 }
 
 // Divides the customary separators by whether an element of a stored list contains them.
@@ -173,14 +178,13 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
     profile.set_has_version_3_keys(have_other_keys(encoder, version_2_encoder, index, cells));
     const bool is_categorical = column.type == ColumnType::kCategorical;
     const bool had_large_floats = previous_columns[index].has_large_floats;
-    const bool has_floats = is_categorical && schema.reading_version() >= 3 &&
-                            ((had_large_floats && schema.is_declared()) || may_be_floats(cells));
-    profile.set_has_large_floats(has_floats &&
-                                 (had_large_floats || stores_large_floats(entry->second)));
+    profile.set_has_large_floats(is_categorical && schema.reading_version() >= 3 &&
+                                 ((had_large_floats && schema.is_declared()) ||
+                                  has_large_floats(entry->second, had_large_floats)));
     if (is_categorical && !changed_names.contains(column.name)) {
       if (!profile.has_large_floats()) {
         constexpr uint32_t kFloatBitCount = std::numeric_limits<float>::digits;
-        profile.set_has_float_texts(has_floats && absl::c_any_of(cells, is_inexact_float));
+        profile.set_has_float_texts(schema.reading_version() >= 3 && has_float_texts(cells));
         const uint32_t bit_count = std::max(count_significant_bits(cells),
                                             profile.has_float_texts() ? kFloatBitCount + 1 : 0);
         if (bit_count > kFloatBitCount) profile.set_integer_bit_count(bit_count);

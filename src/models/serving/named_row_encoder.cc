@@ -127,11 +127,11 @@ bool is_struct_member(std::string_view column_name, std::string_view struct_name
          data::equals_ignoring_case(column_name.substr(0, struct_name.size()), struct_name);
 }
 
-// A single text does not show whether it is one element of a stored list, or several. A model of
-// release 0.4.0, which has element_hashes, keeps reading it as one.
+// Without a list separator, a single text may be one element of a stored list, or several. A model
+// of release 0.4.0, which has element_hashes, keeps reading it as one.
 pb::InputSchema forbid_contained_separators(pb::InputSchema schema) {
   for (pb::ColumnProfile& profile : *schema.mutable_profiles()) {
-    if (profile.element_hashes().empty()) {
+    if (profile.element_hashes().empty() && schema.list_separator().empty()) {
       profile.mutable_unused_separators()->append(profile.contained_separators());
     }
   }

@@ -235,8 +235,6 @@ def test_optional_column_stays_optional_in_a_converted_warm_start(tmp_path, file
     check_text_predictions(model, paths)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/dropping-all-required-columns-refused.md")
 def test_warm_start_keeps_only_an_optional_column(tmp_path):
     paths = [tmp_path / "first.csv", tmp_path / "second.csv"]
     paths[0].write_text("label,site\n" + "1,a\n0,b\n" * 100)

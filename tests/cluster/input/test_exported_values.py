@@ -85,9 +85,12 @@ def test_large_floats_merge_no_identifiers_or_released_keys(tmp_path):
     assert len(set(read_keys(write_values(text_path, [2**30, 1073741800]), "--model", model))) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/float32-whole-numbers-have-two-keys.md")
-def test_model_of_the_shortest_text_reads_large_floats(tmp_path):
+def test_model_of_the_shortest_text_reads_large_floats_or_refuses_them(tmp_path):
     text_path = write_values(tmp_path / "rows.csv", PANDAS_TEXTS)
     model = train_model(tmp_path / "out", text_path)
-    assert predict_file(model, write_large_floats(tmp_path)) == predict_file(model, text_path)
+    path = write_large_floats(tmp_path)
+    result = run_spotps("predict", "--model", model, "--data", path, check=False)
+    assert result.stdout == "" and "--accept-column-changes value" in result.stderr
+    (tmp_path / "schema.yaml").write_text(run_spotps("schema", "--data", path).stdout)
+    model = train_model(tmp_path / "declared", text_path, "--schema", tmp_path / "schema.yaml")
+    assert predict_file(model, path) == predict_file(model, text_path)

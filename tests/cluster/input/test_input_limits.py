@@ -101,7 +101,6 @@ def train_on_lists_with_commas(directory):
     return train_model(directory / "out", directory / "rows")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one cell may be a new element")
 def test_predictor_refuses_a_list_that_is_joined_by_a_character_of_its_elements(tmp_path):
     model = train_on_lists_with_commas(tmp_path)
     assert "expected a list" in str(predict_row(model, {"tags": "d,e"}))
@@ -114,9 +113,9 @@ def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path)
     arguments = ["predict", "--model", model, "--data", path]
     for result in [run_spotps(*arguments, check=False),
                    run_train(tmp_path / "new", "--data", path, "--init-model", model, check=False)]:
-        assert 'joined.csv: column "tags" is the text "d,e"; expected a list' in result.stderr
+        assert 'joined.csv: column "tags" is the text "a,b,c"; expected a list' in result.stderr
     run_spotps(*arguments, "--accept-column-changes", "tags")
-    for elements in (["a,b"], ["a,b", "c"], ["d,new"]):
+    for elements in (["c"], ["a,b", "c"], ["d,new", "e"]):
         assert predict_row(model, {"tags": "|".join(elements)}) == \
             predict_row(model, {"tags": elements})
 

@@ -27,8 +27,7 @@ def test_file_with_ten_thousand_columns_is_trained_on(tmp_path):
     assert sum(read_key_counts(tmp_path / "out").values()) == 20 * len(names)
 
 
-@pytest.mark.parametrize("may_read_log", [True, pytest.param(False, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no permitted request reveals the table"))])
+@pytest.mark.parametrize("may_read_log", [True, False])
 def test_partition_of_a_delta_table_with_an_unlistable_root_is_refused(storage, tmp_path,
                                                                        may_read_log):
     storage.put_object("/bucket/table/_delta_log/00000000000000000000.json", b"{}")
@@ -37,7 +36,17 @@ def test_partition_of_a_delta_table_with_an_unlistable_root_is_refused(storage, 
         (may_read_log and "list-type" not in request.path) else "deny"
     result = run_spotps("convert", "--data", "s3://bucket/table/day=1/", "--output",
                         tmp_path / "out", check=False)
-    assert "is a Delta Lake table" in result.stderr
+    assert result.returncode == 1
+    assert ("is a Delta Lake table" if may_read_log else "--plain-directories") in result.stderr
+
+
+@pytest.mark.parametrize("directory, options", [("day=1", ["--plain-directories"]), ("day1", [])])
+def test_plain_directory_with_an_unlistable_parent_is_read(storage, tmp_path, directory, options):
+    storage.put_object(f"/bucket/table/{directory}/part", make_rows(1))
+    storage.select_request_fault = lambda request: None if "day" in request.path else "deny"
+    result = run_spotps("convert", "--data", f"s3://bucket/table/{directory}/", *options,
+                        "--output", tmp_path / "out")
+    assert "wrote 10 rows" in result.stderr
 
 
 @pytest.mark.parametrize("marker, expected_text", [

@@ -30,10 +30,12 @@ def test_click_weights_are_no_features_and_features_are_no_weights(tmp_path):
     expected = predict_rows(f"0 {row}" for row in features).stdout
     for heads in (["0:4", "1"], ["0:4", "1:2"], ["0:4", "0:4"], ["1:3", "1:3"]):
         rows = [f"{heads[label]} {row}" for label, row in zip(labels, features)]
-        assert predict_rows(rows).stdout == expected, heads
+        assert predict_rows(rows, "--weight-column=label").stdout == expected, heads
+        assert predict_rows(rows, check=False).stdout == (expected if "1" in heads else "")
     result = predict_rows(features, check=False)
     assert result.returncode != 0 and result.stdout == ""
     assert all(text in result.stderr for text in ['score.svm:1', '"1:1"', "--weight-column label"])
+    assert predict_rows(features, "--unlabeled").stdout == expected
     assert predict_rows(["1:3 2:1"], "--weight-column=label").stdout == \
         predict_rows(["2:1"]).stdout == predict_rows(["0 2:1"]).stdout
 
@@ -47,9 +49,14 @@ def test_first_feature_beside_index_0_is_not_dropped(tmp_path, other_row, rows):
     assert "may be LABEL:WEIGHT" in predict_rows(rows, check=False).stderr
 
 
-def test_weights_are_detected_if_the_model_lacks_index_0(tmp_path):
+def test_first_token_with_one_reading_needs_no_option(tmp_path):
     predict_rows = train_model(tmp_path, ["1:1 1:0.9 4:1", "0:2 3:1"] * 500)
-    assert predict_rows(["1:1 4:1", "0:2 3:1"]).stdout == predict_rows(["4:1", "3:1"]).stdout
+    for rows, labeled_rows in [(["1:1 4:1", "-1:2 3:1"], ["0 4:1", "0 3:1"]),
+                               (["1:1 0:4:1 1:3:1"], ["0 4:1 3:1"]),
+                               (["1:1 4:1", "3:1"], ["0 1:1 4:1", "0 3:1"]),
+                               (["1:-1 4:1", "1:2"], ["0 1:-1 4:1", "0 1:2"])]:
+        assert predict_rows(rows).stdout == predict_rows(labeled_rows).stdout, rows
+    assert "--unlabeled requires" in predict_rows(["1 4:1"], "--unlabeled", check=False).stderr
 
 
 @pytest.mark.parametrize("rating_format", ["{}", "{}.5"])
@@ -60,38 +67,43 @@ def test_rating_weights_are_no_features(tmp_path, rating_format):
             for index, (user, item) in enumerate(pairs)]
     predict_rows = train_model(tmp_path, rows, "--model=mf")
     expected = predict_rows(f"0 {row}" for row in features).stdout
-    assert predict_rows(rows).stdout == expected
+    assert predict_rows(rows, "--weight-column=label").stdout == expected
+    assert predict_rows(rows, check=False).stdout == (expected if "." in rating_format else "")
     assert predict_rows(features).stdout == expected
 
 
 def test_weights_are_no_features_for_a_model_without_weights(tmp_path):
     model = train_on_text(tmp_path, "1 1:1\n0 2:1\n0 3:1\n" * 500)
 
-    def predict_rows(*rows):
-        return run_spotps("predict", "--model", model, "--data",
+    def predict_rows(rows, *arguments):
+        return run_spotps("predict", "--model", model, *arguments, "--data",
                           write_rows(tmp_path / "score.svm", rows), check=False)
 
-    assert predict_rows("1:3 1:1", "0:2 2:1").stdout == predict_rows("1 1:1", "0 2:1").stdout != ""
-    assert "may be LABEL:WEIGHT" in predict_rows("1:3 3:1", "0:2 2:1").stderr
-    for rows in [["1:3 3:1", "1:2 2:1"], ["0:3 1:2", "1:2 2:1"], ["0:1 3:1", "1:1 2:1"]]:
-        assert predict_rows(*rows).stdout == predict_rows(*(f"0 {row}" for row in rows)).stdout
+    assert predict_rows(["1:3 1:1", "0:2 2:1"], "--weight-column=label").stdout == \
+        predict_rows(["1 1:1", "0 2:1"]).stdout != ""
+    for rows in [["1:3 3:1", "0:2 2:1"], ["0:3 1:2", "1:2 2:1"], ["0:1 3:1", "1:1 2:1"]]:
+        assert "may be LABEL:WEIGHT" in predict_rows(rows).stderr
+        assert predict_rows(rows, "--unlabeled").stdout == \
+            predict_rows(f"0 {row}" for row in rows).stdout != ""
+    assert predict_rows(["1:3 3:1", "1:2 2:1"]).stdout == \
+        predict_rows(["0 1:3 3:1", "0 1:2 2:1"]).stdout != ""
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/predict-scores-label-weight-with-unweighted-model.md")
 def test_weights_without_evidence_are_no_features_for_a_model_without_weights(tmp_path):
     arguments = ["predict", "--model", train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500),
                  "--data", write_rows(tmp_path / "score.svm", ["1:3 2:1", "0:2 2:1"])]
-    assert len(set(run_spotps(*arguments, check=False).stdout.split())) <= 1
+    assert "may be LABEL:WEIGHT" in run_spotps(*arguments, check=False).stderr
+    first, second = run_spotps(*arguments, "--weight-column=label").stdout.split()
+    assert first == second
 
 
 def test_repeated_index_does_not_turn_first_features_into_labels(tmp_path):
     model = train_on_text(tmp_path, "1 0:2 2:1\n0 1:2 2:1\n0 1:1 1:1 3:1\n" * 300)
     rows = ["1:1 1:1 3:1"] + ["0:2 2:1", "1:2 2:1"] * 20
     actual, expected = (
-        run_spotps("predict", "--model", model, "--data",
+        run_spotps("predict", "--model", model, *arguments, "--data",
                    write_rows(tmp_path / "score.svm", [label + row for row in rows])).stdout.split()
-        for label in ("", "0 "))
+        for label, arguments in [("", ["--unlabeled"]), ("0 ", [])])
     assert actual == expected
 
 
@@ -102,8 +114,6 @@ def test_frequently_repeated_first_index_is_ambiguous(tmp_path):
     assert result.stdout == "" and "may be LABEL:WEIGHT" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/weighted-model-repeated-index-drops-first-features.md")
 def test_repeated_first_index_is_no_label_for_a_model_with_weights(tmp_path):
     model = train_on_text(tmp_path, "1:2 0:2 2:1\n0:3 1:2 2:1\n" * 300)
     rows = ["1:1 1:1 2:1"] + ["0:2 2:1", "1:2 2:1"] * 100

@@ -48,12 +48,8 @@ def test_first_line_of_a_quoted_cell_is_not_scored_as_a_row_with_backslash_escap
 
 
 @pytest.mark.parametrize("text", [
-    pytest.param('text,b,c,d\n7,",x,lamp\n",x,"red,"\n', id="paired-stray-quotes-merge-rows",
-                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                         reason="the lines are one valid RFC 4180 row")),
-    pytest.param('text\tb\nx\t"p\nq\tr"\n', id="tab-separated-multiline-row-is-split",
-                 marks=pytest.mark.xfail(strict=True, raises=AssertionError,
-                                         reason="the lines are two valid unquoted rows")),
+    pytest.param('text,b,c,d\n7,",x,lamp\n",x,"red,"\n', id="paired-stray-quotes-merge-rows"),
+    pytest.param('text\tb\nx\t"p\nq\tr"\n', id="tab-separated-multiline-row-is-split"),
     pytest.param('text\t\n"a\nb"\t\n', id="trailing-tab-splits-multiline-row"),
     pytest.param('text\tb\t\nx\t"a\nb"\t\n', id="trailing-tab-after-two-columns")])
 def test_ambiguous_lines_are_refused(tmp_path, text):
@@ -61,6 +57,17 @@ def test_ambiguous_lines_are_refused(tmp_path, text):
     result = run_spotps("predict", "--model", model, "--data", "-", input=text, check=False)
     assert result.returncode == 1
     assert "--multiline-rows" in result.stderr
+
+
+@pytest.mark.parametrize("rows, other_row, row_count", [
+    ('text,b,c,d\n7,",x,lamp\n",x,"red,"\n', '"a,b",c,d,e', 2),
+    ('text\tb\nx\t"p\nq\tr"\n', '"red" sale\tb', 3)], ids=["enclosing", "literal"])
+def test_another_row_shows_what_ambiguous_lines_are(tmp_path, rows, other_row, row_count):
+    model = train_on_text(tmp_path, "label,text\n" + "1,x\n0,y\n" * 100)
+    command = ["predict", "--model", model, "--data", "-"]
+    assert len(run_spotps(*command, input=f"{rows}{other_row}\n").stdout.split()) == row_count
+    for options, count in [(["--quoting=none"], 2), (["--quoting=double", "--multiline-rows"], 1)]:
+        assert len(run_spotps(*command, *options, input=rows).stdout.split()) == count
 
 
 @pytest.mark.parametrize("row, arguments", [("a\tb", ["--separator", ","]),

@@ -209,7 +209,6 @@ def test_unclosed_quote_after_a_backslash_escape_is_not_skipped(tmp_path: Path) 
     assert result.returncode != 0 and "--quoting backslash" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the syntax is chosen for each row")
 @pytest.mark.parametrize("dialect", [DIALECTS["spark"],
                                      Dialect(quoting="backslash", is_compressed=True)],
                          ids=["plain", "gzip"])
@@ -231,7 +230,6 @@ def test_released_model_and_rfc_4180_file_keep_both_backslashes(tmp_path: Path) 
         assert quoted_key == unquoted_key
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the syntax is chosen for each row")
 def test_escaped_backslash_has_one_key_in_all_files_of_a_model(tmp_path: Path) -> None:
     (tmp_path / "rows").mkdir()
     for name, size in [("a", None), ("b", '55" tv')]:
@@ -247,13 +245,27 @@ def test_escaped_quote_changes_no_other_key_of_a_model(tmp_path: Path) -> None:
     rows = "label,path\n" + '1,"a\\\\b,c"\n0,"a\\\\d,e"\n' * 100
     (tmp_path / "first").write_text(rows)
     (tmp_path / "second").write_text(rows + '0,"55\\" tv"\n')
-    model = train_model(tmp_path / "out", tmp_path / "first")
+    result = run_convert(tmp_path / "first", "--max-bad-rows", 1000, check=False)
+    for text in ["first:2", "--quoting double", "--quoting backslash"]:
+        assert text in result.stderr
+    model = train_model(tmp_path / "out", tmp_path / "first", "--quoting", "backslash")
     assert predict_file(model, tmp_path / "second")[:-1] == predict_file(model, tmp_path / "first")
     run_convert(tmp_path / "second")
     assert predict_file(model, tmp_path / "second.spotps") == \
         predict_file(model, tmp_path / "second")
     next_model = train_model(tmp_path / "next", tmp_path / "second", "--init-model", model)
     assert len(load_feature_keys(next_model)) == len(load_feature_keys(model)) + 1
+
+
+def test_model_reads_the_escapes_that_a_file_shows(tmp_path: Path) -> None:
+    table: Table = {"label": [1, 0] * 50, "query": ["a\\\\b,c", '55" tv'] * 50}
+    for name in ["spark", "rfc4180"]:
+        write_csv(tmp_path / name, table, DIALECTS[name])
+    for name in ["spark", "rfc4180"]:
+        model = train_model(tmp_path / f"{name}.out", tmp_path / name)
+        expected = spotps.Predictor(model).predict({"query": text} for text in table["query"])
+        assert predict_file(model, tmp_path / "spark") == expected.tolist()
+        assert predict_file(model, tmp_path / "rfc4180") == expected.tolist()
 
 
 def test_backslashes_are_kept_if_their_writer_does_not_escape_them(tmp_path: Path) -> None:
@@ -265,7 +277,6 @@ def test_backslashes_are_kept_if_their_writer_does_not_escape_them(tmp_path: Pat
     assert keys[0] == keys[1] and keys[2] == keys[3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample is valid RFC 4180")
 def test_escaped_backslash_has_one_key_without_a_sampled_escaped_quote(tmp_path: Path) -> None:
     table: Table = {"label": [1] * 20_000, "query": ["a\\b,c"] * 20_000,
                     "size": [None] * 19_999 + ['55" tv']}
