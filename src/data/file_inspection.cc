@@ -64,9 +64,12 @@ struct Candidate {
   }
 };
 
-Status check_table_roots(const pb::InputSchema& schema, std::vector<pb::InputFile>& files) {
-  for (pb::InputFile& file : files) {
-    if (!file.unlisted_table_root().empty() && !schema.has_plain_directories()) {
+// Tables hold Parquet files, so text is in none.
+Status check_table_roots(const pb::InputSchema& schema, std::vector<Candidate>& candidates) {
+  for (Candidate& candidate : candidates) {
+    pb::InputFile& file = candidate.result.file;
+    if (!file.unlisted_table_root().empty() && file.format() == pb::FORMAT_PARQUET &&
+        !schema.has_plain_directories()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} is in a partition of {}, which may not be listed. A Delta Lake or "
                         "Iceberg table there would include deleted rows; allow the listing, or "
@@ -110,7 +113,6 @@ Result<std::vector<Candidate>> list_candidates(const InputOptions& options) {
   RETURN_IF_ERROR(base::run_ordered_tasks(options.locations.size(),
                                           count_listing_threads(options.locations), list_location));
   if (!new_listings.empty()) options.listings->merge(new_listings);
-  RETURN_IF_ERROR(check_table_roots(options.schema, files));
   remove_duplicate_files(files);
   if (options.is_read_by_workers) mark_uninspected_files(files);
   std::vector<Candidate> candidates(files.size());
@@ -480,6 +482,7 @@ Result<std::vector<Candidate>> resolve_candidates(InputOptions& options) {
   RETURN_IF_ERROR(apply_model_schema(options));
   ASSIGN_OR_RETURN(std::vector<Candidate> candidates, list_candidates(options));
   RETURN_IF_ERROR(inspect_candidates(candidates, given_schema.format(), options));
+  RETURN_IF_ERROR(check_table_roots(options.schema, candidates));
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
   RETURN_IF_ERROR(resolve_schema(candidates, options));

@@ -6,6 +6,7 @@ import pytest
 
 from harness import run_spotps
 from job_commands import JobCluster, make_rows, read_key_counts, use_storage
+from parquet_files import write_parquet_files
 from storage_server import StorageServer
 
 
@@ -27,11 +28,16 @@ def test_file_with_ten_thousand_columns_is_trained_on(tmp_path):
     assert sum(read_key_counts(tmp_path / "out").values()) == 20 * len(names)
 
 
+def make_parquet_rows(directory):
+    write_parquet_files((directory / "part", {"label": [0, 1] * 5, "site": list("ab") * 5}, {}))
+    return (directory / "part").read_bytes()
+
+
 @pytest.mark.parametrize("may_read_log", [True, False])
 def test_partition_of_a_delta_table_with_an_unlistable_root_is_refused(storage, tmp_path,
                                                                        may_read_log):
     storage.put_object("/bucket/table/_delta_log/00000000000000000000.json", b"{}")
-    storage.put_object("/bucket/table/day=1/part", make_rows(1))
+    storage.put_object("/bucket/table/day=1/part", make_parquet_rows(tmp_path))
     storage.select_request_fault = lambda request: None if "day" in request.path or \
         (may_read_log and "list-type" not in request.path) else "deny"
     result = run_spotps("convert", "--data", "s3://bucket/table/day=1/", "--output",
@@ -42,7 +48,7 @@ def test_partition_of_a_delta_table_with_an_unlistable_root_is_refused(storage, 
 
 @pytest.mark.parametrize("directory, options", [("day=1", ["--plain-directories"]), ("day1", [])])
 def test_plain_directory_with_an_unlistable_parent_is_read(storage, tmp_path, directory, options):
-    storage.put_object(f"/bucket/table/{directory}/part", make_rows(1))
+    storage.put_object(f"/bucket/table/{directory}/part", make_parquet_rows(tmp_path))
     storage.select_request_fault = lambda request: None if "day" in request.path else "deny"
     result = run_spotps("convert", "--data", f"s3://bucket/table/{directory}/", *options,
                         "--output", tmp_path / "out")
