@@ -1,19 +1,14 @@
 # A rejected model is published if some validation files are deleted and all others change
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to jobs
-- **Test:** `tests/cluster/jobs/test_command_identity.py::test_appended_validation_file_does_not_hide_a_deleted_one` (expected to fail)
-- **Known issue:** If some files of `--validation` are deleted and every other is appended to or touched before a repeated command exports the job, the model is judged on the remaining rows.
+- **Test:** `tests/cluster/jobs/test_pinned_validation.py::test_changes_of_the_files_do_not_change_the_verdict`
 
 A job was sealed, one of two validation files was deleted, and the other gained two rows. A model that the gate rejects on 1,600 rows was published on 202.
-This is a remainder of [an earlier bug](partly-deleted-validation-passes-gate.md).
+The copy of the rows was read only if sizes and versions suggested a deletion, and those cannot distinguish an append from a replacement.
 
-`check_no_file_is_deleted` takes any other size or version as a replacement of the file, and the copy is not read if the user has replaced every file.
+**Fix:** [the rows are pinned](../job-record.md) at the submission, and the gate reads only that copy.
 
-No fix was tried. Sizes and versions cannot distinguish an append from a replacement.
-
-**Left to try:** store a hash of each file's bytes with the copy, and compare it with the same range of the present file.
-
-**Cost:** none.
+**Cost:** replacing the files no longer changes a job's validation rows; that takes `--job-id` and another `--validation`.

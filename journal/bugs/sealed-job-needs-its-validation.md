@@ -1,23 +1,16 @@
 # A sealed job whose `--validation` is deleted exits with 1
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/jobs/test_command_identity.py::test_sealed_job_finishes_without_its_validation_input`, `test_lost_validation_rows_still_reject_the_model`, `test_sealed_job_names_how_to_finish_without_its_validation`, `test_other_machine_finishes_the_job_without_its_validation_input` (expected to fail)
-- **Known issue:** If both `--validation` and the submitter's local copy of it are lost, a sealed job exits with 1 until the command names other rows or omits the option.
+- **Test:** `tests/cluster/jobs/test_pinned_validation.py::test_other_machine_finishes_the_job_without_its_validation_input`, `test_lost_copy_is_made_again_only_from_the_same_rows`, `test_init_model_is_scored_on_the_copy_with_its_dropped_features`
 
-Every repetition exited with 1, as in release 0.3.0. Only the exporting command read a built-in model's `--validation`. The option is itself a quality
-gate, and the loss depends on the trained values, so no summary can replace the rows.
+Only the exporting command read a built-in model's `--validation`, so every repetition exited with 1 once the files were deleted. Release 0.4.0 kept
+a copy, but not in a bucket, not if it might take an eighth of the free space, and without the columns that only `--init-model` has.
 
-**Fix:** before it submits a job, the command converts the rows to a binary file beside its converted input. The same job with the same `--validation` reads
-that file if a location is deleted or its URL has expired. On 1,000,000 Criteo rows the log-loss and AUC were the same to the last digit.
+**Fix:** [the rows are pinned](../job-record.md) under `--output`, also in a bucket, with a second file for dropped columns. A job whose copy cannot be
+written is not submitted. If both `--output` and the files are lost, the rows exist nowhere: the command exits with 1 and names `--job-id` with
+other rows or none.
 
-The refusal stays where the copy cannot serve, since a model must not be published unjudged:
-
-- An earlier release submitted the job, or `--output` is lost too. The rows then exist nowhere.
-- Another machine exports to a bucket. The copy is in the first one's work directory; uploading it was not tried.
-- The copy might have taken over an eighth of the free space, or could not be written. A warning said so at the start.
-- The comparison with `--init-model` needs columns that the job drops.
-
-**Cost:** a job with `--validation` files starts later, and keeps the copy until it ends: 0.8 s and 100 MB for 1,000,000 Criteo rows (273 MB), on 3 cores.
+**Cost:** with a bucket, one upload of the copy before the job starts.

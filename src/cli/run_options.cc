@@ -1,5 +1,7 @@
 #include "cli/run_options.h"
 
+#include <absl/strings/numbers.h>
+
 #include "submit/init_model.h"
 
 namespace spotps::cli {
@@ -16,6 +18,18 @@ CLI::Validator make_number_validator(double min_value) {
   return {describe_error, ""};
 }
 
+CLI::Option* add_job_id_option(CLI::App& command, uint64_t& job_id,
+                               const std::string& description) {
+  // 0 means that the option is absent, and CLI11 converts an empty value to it.
+  const auto set_job_id = [&job_id](const std::string& text) {
+    if (absl::SimpleAtoi(text, &job_id) && job_id != 0) return;
+    throw CLI::ValidationError("--job-id",
+                               fmt::format("the value is \"{}\"; expected a job ID", text));
+  };
+  return command.add_option_function<std::string>("--job-id", set_job_id, description)
+      ->type_name("ID");
+}
+
 void add_run_options(CLI::App& command, submit::RunOptions& options) {
   constexpr const char* kGroup = "Results";
   command
@@ -28,6 +42,9 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
       .add_option("--work-directory", options.work_directory,
                   "Local files of a job with an s3:// --output (default: in ~/.local/state/spotps)")
       ->type_name("DIRECTORY")
+      ->group(kGroup);
+  add_job_id_option(command, options.job_id,
+                    "Finish this job on its recorded input, with another --output or other paths")
       ->group(kGroup);
   auto* validation =
       command

@@ -18,4 +18,6 @@ inline client::ClusterAccess get_cluster_access(const ConnectionOptions& connect
   return {connection.coordinator_addresses, connection.credentials_directory};
 }
 
+CLI::Option* add_job_id_option(CLI::App& command, uint64_t& job_id, const std::string& description);
+
 }  // namespace spotps::cli

@@ -14,6 +14,7 @@
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
+#include "submit/model_identity.h"
 #include "submit/mount_watchdog.h"
 
 namespace spotps::cli {
@@ -28,8 +29,7 @@ struct SubmitOptions {
   double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
 };
 
-Result<pb::JobSpec> resume_spec(submit::JobCommand command, const pb::JobReply& job) {
-  command.is_job_running = job.phase() == pb::PHASE_RUNNING;
+Result<pb::JobSpec> resume_spec(const submit::JobCommand& command, const pb::JobReply& job) {
   return submit::make_resumed_spec(command, job.spec(), job.phase() == pb::PHASE_SEALED);
 }
 
@@ -37,9 +37,14 @@ Result<pb::JobSpec> resume_spec(submit::JobCommand command, const pb::JobReply& 
 // the cluster has no job to resume.
 Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
   submit::RunOptions first_contact = command.run;
-  first_contact.outage_timeout = std::min(first_contact.outage_timeout, rpc::kReplyTimeout);
+  if (command.run.job_id == 0) {
+    first_contact.outage_timeout = std::min(first_contact.outage_timeout, rpc::kReplyTimeout);
+  }
   Result<pb::JobReply> job = submit::fetch_latest_job(first_contact);
   if (job.ok() && protocol::is_unfinished(job->phase())) return resume_spec(command, *job);
+  if (command.run.job_id != 0) {
+    return job.ok() ? submit::check_may_start_job(command.run) : job.status();
+  }
   while (true) {
     submit::RunOptions run = command.run;
     const Status selection_status = submit::select_last_init_model(run);

@@ -105,11 +105,11 @@ std::string make_converted_name(const pb::InputFile& file, const InputOptions& o
 }  // namespace
 
 Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path,
-                                const SchemaFinisher& finish_schema) {
+                                const SchemaFinisher& finish_schema, bool keeps_bad_rows) {
   ASSIGN_OR_RETURN(BinaryWriter writer, BinaryWriter::create(output_path, manifest.schema(), {}));
   FieldChecksums totals;
   const auto encode_chunk = [&](ChunkReader read_chunk) -> Result<base::Completion> {
-    BlockEncoder encoder(/*keeps_bad_rows=*/false);
+    BlockEncoder encoder(keeps_bad_rows);
     FieldChecksums checksums;
     RETURN_IF_ERROR(read_chunk([&](const ExampleBatch& batch) {
       encoder.add_batch(batch);

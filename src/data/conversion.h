@@ -13,9 +13,11 @@ namespace spotps::data {
 // May change the schema that a file stores, once its rows are written.
 using SchemaFinisher = std::function<Status(const FieldChecksums&, pb::InputSchema&)>;
 
-// Writes all rows of the input, without the bad ones, to one file of the binary format.
+// Writes all rows of the input to one file of the binary format. With keeps_bad_rows, the malformed
+// ones stay in it as counts.
 Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path,
-                                const SchemaFinisher& finish_schema = nullptr);
+                                const SchemaFinisher& finish_schema = nullptr,
+                                bool keeps_bad_rows = false);
 
 // Converts a text file that must be read sequentially, and returns the binary file. Its name in
 // scratch_directory is a hash of all that determines its contents, so an existing file is reused.

@@ -80,7 +80,7 @@ bool is_model_pattern(const std::string& location) {
 
 bool has_warm_start(const pb::JobSpec& spec) { return spec.settings().contains(kInitModelSetting); }
 
-Status select_last_init_model(RunOptions& options, bool may_lack_match) {
+Status select_last_init_model(RunOptions& options) {
   if (options.init_model_pattern.empty()) return {};
   ASSIGN_OR_RETURN(const std::vector<std::string> models, list_published_models(options));
   if (!models.empty()) {
@@ -88,7 +88,7 @@ Status select_last_init_model(RunOptions& options, bool may_lack_match) {
     spdlog::info("continuing from {}", models.front());
     return {};
   }
-  if (!may_lack_match && !matches_own_model(options)) {
+  if (!matches_own_model(options)) {
     return make_error(ErrorCode::kNotFound,
                       "--init-model {} matches no published model, and not this job's either",
                       object_store::redact_location(options.init_model_pattern));

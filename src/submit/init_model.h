@@ -17,8 +17,8 @@ bool has_warm_start(const pb::JobSpec& spec);
 
 // If options have a pattern, sets init_model_directory to its last published match in name order,
 // other than the job's own model. If there is none, but the job's own model will match, the job is
-// the first of a series and has no warm start. With may_lack_match, that holds for any --output.
-Status select_last_init_model(RunOptions& options, bool may_lack_match = false);
+// the first of a series and has no warm start.
+Status select_last_init_model(RunOptions& options);
 
 // Returns whether select_last_init_model would still select options.init_model_directory.
 Result<bool> has_last_init_model(const RunOptions& options);

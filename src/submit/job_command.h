@@ -3,8 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "models/store/model.pb.h"
-#include "models/workload.pb.h"
+#include "object_store/byte_source.h"
 #include "submit/planning/plan_job.h"
 #include "submit/run_job.h"
 
@@ -17,8 +16,11 @@ struct JobCommand {
   std::string scratch_directory;  // See plan_job.
   // The job's state is in --output, which is thus the job's own wherever it has been moved.
   bool is_job_in_output = false;
-  bool is_job_running = false;  // Its workers may be reading the stored paths.
 };
+
+inline bool is_http_url(const std::string& location) {
+  return location.starts_with("http") && object_store::is_url(location);
+}
 
 // Removes the working directory's influence from a path, and the query from a URL. Stored
 // fingerprints depend on the result, which may have a password.
@@ -39,22 +41,17 @@ Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& locat
 // Returns a filter that omits the files that commands write in --output.
 data::ListingFilter make_output_filter(const RunOptions& run);
 
-// Returns the value of JobSpec.command_fingerprint.
-uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run);
+// Returns the files of all locations, without those of --output, and uses and fills
+// input.listings. A deleted location or an expired URL has none.
+Result<std::vector<pb::InputFile>> list_input(const data::InputOptions& input,
+                                              const RunOptions& run);
 
-// Validates the options and lists the input, into job.input.listings unless that is null.
-Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
-                                         const std::string& worker_command);
+// Returns the value of Submission.output_hash.
+uint64_t hash_output_location(const RunOptions& run);
 
-// Returns run.command_identity with the hashes that a model records. Reads the files whose hashes
-// the job lacks, such as a built-in model's --validation URLs, or an earlier release's input.
-CommandIdentity add_content_hashes(const RunOptions& run, const pb::Workload& workload);
-
-void store_command_identity(const CommandIdentity& identity, pb::ModelMetadata& metadata);
-
-// Returns kFailedPrecondition unless a command with run.command_identity has published the model.
-// Downloads URLs that have no version, or whose queries are not the recorded ones.
-Status check_command_identity(const RunOptions& run, const pb::ModelMetadata& metadata,
-                              const std::string& model_location);
+// Returns the value of JobSpec.command_fingerprint. Before release 0.5.0 it included the output
+// even if the job was stored there.
+uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run,
+                                     bool includes_output = true);
 
 }  // namespace spotps::submit

@@ -10,7 +10,7 @@ inline constexpr ErrorCode kModelRejected{100};
 inline constexpr ErrorCode kJobPaused{101};
 inline constexpr ErrorCode kJobCancelled{102};
 inline constexpr ErrorCode kOtherJobUnfinished{103};
-// Another job has run since JobSpec.previous_job_id. The command plans again, and does not exit.
+// Another job has been submitted since the planning. The command starts again, and does not exit.
 inline constexpr ErrorCode kPlanOutdated{104};
 
 // Prefixes an error's message with the option that caused it.

@@ -202,9 +202,10 @@ class BucketOutput final : public JobOutput {
                      models::read_model_metadata(get_model_location()));
     RETURN_IF_ERROR(restore_reports(published_metadata.job_id()));
     if (published_metadata.job_id() != metadata.job_id()) {
-      return make_error(ErrorCode::kAborted,
-                        "job {} has published {}; repeat the command with another --output",
-                        published_metadata.job_id(), get_model_location());
+      return make_error(
+          ErrorCode::kAborted,
+          "job {} has published {}; repeat the command with --job-id {} and another --output",
+          published_metadata.job_id(), get_model_location(), metadata.job_id());
     }
     if (const Status status = remove_unused_parts(published_metadata); !status.ok()) {
       spdlog::warn("parts of an interrupted export may remain: {}", status.message());

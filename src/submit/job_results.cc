@@ -9,18 +9,20 @@
 #include "models/custom/custom_manifest.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
+#include "models/workload_packing.h"
 #include "submit/commit_history.h"
-#include "submit/input_comparison.h"
+#include "submit/input_check.h"
 #include "submit/job_command.h"
 #include "submit/job_errors.h"
-#include "submit/job_lease.h"
 #include "submit/job_output.h"
+#include "submit/model_identity.h"
 #include "submit/mount_watchdog.h"
 #include "submit/planning/model_settings.h"
 #include "submit/prepare_job.h"
 #include "submit/quality_gate.h"
 #include "submit/shard_export.h"
 #include "submit/shard_holders.h"
+#include "submit/validation_copy.h"
 #include "table/shard_writer.h"
 
 namespace spotps::submit {
@@ -82,7 +84,8 @@ class ResultWriter {
   // Only for a verdict on the model, which recurs on every retry: the servers delete the job's
   // files. Returns status.
   Status fail_job(const Status& status) {
-    const Status finish_status = finish_job(options_, client_, job_.spec(), status.message());
+    const Status finish_status =
+        finish_job(options_, client_, job_.spec().job_id(), status.message());
     if (!finish_status.ok()) spdlog::warn("cannot log the failure: {}", finish_status.message());
     pb::JobStatus failed_status;
     failed_status.set_phase(pb::PHASE_FAILED);
@@ -117,7 +120,7 @@ class ResultWriter {
     if (!spec.legacy_tables().empty())
       remove_legacy_rate_settings(*metadata.mutable_job_settings());
     models::store_detected_label_type(workload_, metadata);
-    store_command_identity(options_.command_identity, metadata);
+    store_model_identity(options_.command_identity, spec, metadata);
     metadata.set_shard_count(job_.shard_map().shards_size());
     metadata.mutable_tables()->Assign(tables->begin(), tables->end());
     return metadata;
@@ -166,15 +169,30 @@ Status write_job_results(const RunOptions& options, client::OperatorClient& clie
       .write_results(validation, std::move(measurements));
 }
 
-Status finish_job(const RunOptions& options, client::OperatorClient& client,
-                  const pb::JobSpec& spec, const std::string& failure_reason) {
-  RETURN_IF_ERROR(acquire_job_lease(options, client, spec));
+Status check_owns_job(const RunOptions& options, const pb::JobSpec& spec) {
+  const uint64_t output_hash = spec.submission().output_hash();
+  if (output_hash == 0 || output_hash == hash_output_location(options)) return {};
+  return make_error(kOtherJobUnfinished, "a command with another --output has resumed job {}",
+                    spec.job_id());
+}
+
+Status finish_job(const RunOptions& options, client::OperatorClient& client, uint64_t job_id,
+                  const std::string& failure_reason) {
+  const base::Duration timeout = std::max(kFinishTimeout, options.outage_timeout);
+  ASSIGN_OR_RETURN(const pb::JobReply job, client.fetch_job(job_id, timeout));
+  RETURN_IF_ERROR(check_owns_job(options, job.spec()));
   const auto action =
       failure_reason.empty() ? pb::ControlRequest::MARK_EXPORTED : pb::ControlRequest::FAIL;
-  return client
-      .control_job(spec.job_id(), client::make_control_request(action, failure_reason),
-                   std::max(kFinishTimeout, options.outage_timeout))
-      .status();
+  RETURN_IF_ERROR(
+      client.control_job(job_id, client::make_control_request(action, failure_reason), timeout)
+          .status());
+  remove_job_files(job.spec());
+  return {};
+}
+
+void remove_job_files(const pb::JobSpec& spec) {
+  static_cast<void>(models::remove_workload_file(spec.workload()));
+  static_cast<void>(remove_validation_copy(spec));
 }
 
 }  // namespace spotps::submit

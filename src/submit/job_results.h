@@ -17,8 +17,15 @@ Status write_job_results(const RunOptions& options, client::OperatorClient& clie
                          const pb::JobReply& job, const pb::Workload& workload,
                          ValidationPrefetch& validation, RunMeasurements measurements);
 
-// Has "exported" logged, or "failed" if failure_reason is not empty.
-Status finish_job(const RunOptions& options, client::OperatorClient& client,
-                  const pb::JobSpec& spec, const std::string& failure_reason);
+// Returns kOtherJobUnfinished if the log records another --output for the job of spec.
+Status check_owns_job(const RunOptions& options, const pb::JobSpec& spec);
+
+// If check_owns_job passes, has "exported" logged, or "failed" if failure_reason is not empty, and
+// calls remove_job_files.
+Status finish_job(const RunOptions& options, client::OperatorClient& client, uint64_t job_id,
+                  const std::string& failure_reason);
+
+// Removes an ended job's file list and validation copy from its output. Ignores errors.
+void remove_job_files(const pb::JobSpec& spec);
 
 }  // namespace spotps::submit

@@ -7,14 +7,15 @@ namespace spotps::submit {
 // Plans and prepares a new job, with command.run.init_model_directory as its warm start.
 Result<pb::JobSpec> plan_command(const JobCommand& command);
 
-// Like plan_command, but first resolves a pattern of --init-model with select_last_init_model.
-Result<pb::JobSpec> make_new_spec(const JobCommand& command, bool may_lack_match = false);
+// Returns kNotFound if run has --job-id, which never starts a job.
+Status check_may_start_job(const RunOptions& run);
 
-// Returns stored_spec with command's --max-bad-rows, which may be higher, and with its renewed
-// URLs and recovered files. Returns kOtherJobUnfinished if command asks for another job.
+// Returns stored_spec with command's --max-bad-rows, which may be higher, and with the present
+// locations of its files.
 //
-// If command has the job's own --data, --init-model and --output, files may have been added or be
-// gone, but not both. Other paths must name the same files as the stored manifest.
+// Returns kOtherJobUnfinished unless command is the one that submitted the job, or names it with
+// --job-id; and if a recorded file has changed. Without --job-id, the job's files may be gone or
+// --data may have others, but not both.
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed);
 

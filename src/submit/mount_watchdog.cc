@@ -102,9 +102,9 @@ void watch_mount(const std::stop_token& stop_token, Probe probe, const RunOption
         probe == Probe::kRead ? "read" : "write", wait_time / 1s);
     if (wait_time == kWarningDelay) spdlog::warn("{}", message);
     if (wait_time >= timeout) {
-      options.on_hung_output(
-          make_error(ErrorCode::kUnavailable,
-                     "{}; repeat the command once it does, or with another --output", message));
+      options.on_hung_output(make_error(
+          ErrorCode::kUnavailable,
+          "{}; repeat the command once it does, or with --job-id and another --output", message));
     }
   }
 }

@@ -1,5 +1,6 @@
 #include "submit/run_job.h"
 
+#include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
 #include <filesystem>
@@ -15,12 +16,12 @@
 #include "protocol/spec_version.h"
 #include "submit/divergence.h"
 #include "submit/init_model.h"
-#include "submit/input_comparison.h"
+#include "submit/job_command.h"
 #include "submit/job_errors.h"
-#include "submit/job_lease.h"
 #include "submit/job_output.h"
 #include "submit/job_results.h"
 #include "submit/job_upgrade.h"
+#include "submit/model_identity.h"
 #include "submit/progress_display.h"
 #include "submit/validation_copy.h"
 #include "submit/warm_start.h"
@@ -51,7 +52,7 @@ bool is_duplicate_job(const RunOptions& options, const pb::JobSpec& spec,
                       const pb::ModelMetadata& metadata) {
   const auto& settings = metadata.job_settings();
   return spec.command_fingerprint() == options.command_identity.command_fingerprint &&
-         check_command_identity(options, metadata, "").ok() &&
+         check_model_identity(options, metadata, "").ok() &&
          std::ranges::all_of(spec.settings(), [&](const auto& entry) {
            return settings.contains(entry.first) && settings.at(entry.first) == entry.second;
          });
@@ -69,13 +70,13 @@ Status finish_job_if_sealed(const RunOptions& options, const pb::ModelMetadata& 
   const bool is_published = job_id == metadata.job_id();
   if (!protocol::is_unfinished(job.phase())) return {};
   if (!is_published && !(is_sealed && is_duplicate_job(options, job.spec(), metadata))) return {};
-  // This command has its model, so it does not preempt one that still needs the job.
-  RETURN_IF_ERROR(wait_for_job_lease(options, *client, job.spec(), timeout));
-  if (is_published && is_sealed) return finish_job(options, *client, job.spec(), "");
+  RETURN_IF_ERROR(check_owns_job(options, job.spec()));
+  if (is_published && is_sealed) return finish_job(options, *client, job_id, "");
   spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());
-  return client
-      ->control_job(job_id, client::make_control_request(pb::ControlRequest::CANCEL), timeout)
-      .status();
+  const auto request = client::make_control_request(pb::ControlRequest::CANCEL);
+  RETURN_IF_ERROR(client->control_job(job_id, request, timeout).status());
+  remove_job_files(job.spec());
+  return {};
 }
 
 // Returns nullopt unless the output has a model.
@@ -86,6 +87,12 @@ Result<std::optional<uint64_t>> find_published_job(const RunOptions& options) {
   ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
                    models::read_model_metadata(output->get_model_location()));
   return std::optional(metadata.job_id());
+}
+
+// For a job that this command has submitted or resumed, whatever has become of its input since.
+Status confirm_model_of_job(RunOptions options, uint64_t job_id) {
+  options.job_id = job_id;
+  return confirm_published_model(options).status();
 }
 
 // The model is complete, whether or not the coordinator learns of it.
@@ -103,42 +110,23 @@ class JobRunner {
 
   Status run_new_or_unfinished_job(pb::JobSpec requested_spec) {
     RETURN_IF_ERROR(base::get_posix_file_system().create_directories(options_.output_directory));
-    ASSIGN_OR_RETURN(workload_, models::parse_workload(requested_spec.workload()));
     ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
     // A duplicate of this command may have published while this one was planning.
     if (latest_job.spec().job_id() != 0 && !protocol::is_unfinished(latest_job.phase())) {
       ASSIGN_OR_RETURN(const auto published_job_id, find_published_job(options_));
+      if (published_job_id == requested_spec.job_id()) {
+        return confirm_model_of_job(options_, *published_job_id);
+      }
       if (published_job_id) return confirm_published_model(options_).status();
     }
-    RETURN_IF_ERROR(pack_workload(requested_spec));
-    ASSIGN_OR_RETURN(const pb::JobSpec spec, submit_job(latest_job, requested_spec));
-    const BackgroundTask<Status> lease_task(
-        options_, [&](const RunOptions& options) { return renew_job_lease(options, spec); });
-    ValidationPrefetch validation(options_, spec, workload_);
-    BackgroundTask<CommandIdentity> hash_task(options_, [this](const RunOptions& options) {
-      return add_content_hashes(options, workload_);
-    });
-    RETURN_IF_ERROR(wait_until_sealed(spec, validation));
-    ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
-    RETURN_IF_ERROR(check_job_phase(job));
-    job.mutable_spec()->set_workload(spec.workload());
-    spdlog::info("training is complete; exporting the model");
-    RunOptions export_options = options_;
-    export_options.command_identity = hash_task.take_value();
-    RETURN_IF_ERROR(
-        write_job_results(export_options, client_, job, workload_, validation, measurements_));
-    // The job's own command may have returned, and then needs the job and its workload file.
-    if (const Status error = acquire_job_lease(options_, client_, spec); !error.ok()) {
-      warn_if_unfinished(error);
-      return {};
-    }
-    // These differ after a conversion.
-    for (const std::string& packed_workload :
-         std::set{spec.workload(), requested_spec.workload()}) {
-      static_cast<void>(models::remove_workload_file(packed_workload));
-    }
-    warn_if_unfinished(finish_job(options_, client_, spec, ""));
-    return {};
+    job_id_ = requested_spec.job_id();
+    requested_spec.mutable_submission()->set_output_hash(hash_output_location(options_));
+    ASSIGN_OR_RETURN(const pb::JobSpec spec, protocol::is_unfinished(latest_job.phase())
+                                                 ? resume_job(latest_job, requested_spec)
+                                                 : submit_job(requested_spec));
+    Status status = train_and_export(spec);
+    if (status.code() == kJobCancelled) remove_job_files(spec);
+    return status;
   }
 
   // Returns whether error is the effect of another command's publication of the same job.
@@ -178,7 +166,27 @@ class JobRunner {
   }
 
  private:
-  Status pack_workload(pb::JobSpec& spec) const {
+  Status train_and_export(const pb::JobSpec& spec) {
+    ValidationPrefetch validation(options_, spec, workload_);
+    RETURN_IF_ERROR(wait_until_sealed(spec, validation));
+    ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
+    RETURN_IF_ERROR(check_job_phase(job));
+    job.mutable_spec()->set_workload(spec.workload());
+    *job.mutable_spec()->mutable_submission() = spec.submission();
+    spdlog::info("training is complete; exporting the model");
+    RETURN_IF_ERROR(
+        write_job_results(options_, client_, job, workload_, validation, measurements_));
+    const Status status = finish_job(options_, client_, spec.job_id(), "");
+    // The log may have other files for a sealed job than this command has used.
+    if (status.ok()) remove_job_files(spec);
+    warn_if_unfinished(status);
+    return {};
+  }
+
+  // Writes the files in --output that spec then refers to.
+  Status write_job_files(pb::JobSpec& spec) {
+    ASSIGN_OR_RETURN(workload_, models::parse_workload(spec.workload()));
+    RETURN_IF_ERROR(pin_validation_rows(options_, workload_, spec));
     std::error_code ignored_error;
     const std::string output =
         options_.output_url.empty()
@@ -188,75 +196,63 @@ class JobRunner {
     return {};
   }
 
-  // Returns the spec of the job in force.
-  Result<pb::JobSpec> submit_job(const pb::JobReply& latest_job, pb::JobSpec requested_spec) {
-    job_id_ = requested_spec.job_id();
-    if (protocol::is_unfinished(latest_job.phase())) return resume_job(latest_job, requested_spec);
+  // This and resume_job return the spec of the job in force.
+  Result<pb::JobSpec> submit_job(pb::JobSpec spec) {
     // The `train` of an earlier release may have ended between planning and submitting.
-    if (protocol::needs_conversion(requested_spec)) {
-      ASSIGN_OR_RETURN(requested_spec,
-                       upgrade_spec(options_, requested_spec, {}, /*is_sealed=*/false));
-      RETURN_IF_ERROR(pack_workload(requested_spec));
+    if (protocol::needs_conversion(spec)) {
+      ASSIGN_OR_RETURN(spec, upgrade_spec(options_, spec, {}, /*is_sealed=*/false));
     }
-    copy_validation_rows(options_, requested_spec, workload_);
+    RETURN_IF_ERROR(write_job_files(spec));
     pb::Message request;
-    *request.mutable_submit_request()->mutable_spec() = requested_spec;
+    *request.mutable_submit_request()->mutable_spec() = spec;
     ASSIGN_OR_RETURN(
         const pb::Message reply,
         client_.call_coordinator(request, pb::Message::kJobReply, options_.outage_timeout));
     const pb::JobReply& job = reply.job_reply();
-    if (const uint64_t latest_job_id = job.spec().job_id(); latest_job_id != job_id_) {
-      if (protocol::is_unfinished(job.phase())) return resume_job(job, requested_spec);
-      if (requested_spec.has_previous_job_id() &&
-          requested_spec.previous_job_id() != latest_job_id) {
-        static_cast<void>(models::remove_workload_file(requested_spec.workload()));
-        return make_error(kPlanOutdated, "job {} has run since the planning", latest_job_id);
-      }
+    if (const uint64_t latest_job_id = job.spec().job_id();
+        latest_job_id != job_id_ &&
+        (protocol::is_unfinished(job.phase()) ||
+         (spec.has_previous_job_id() && spec.previous_job_id() != latest_job_id))) {
+      // A duplicate of this command has a file list of the same name.
+      if (job.spec().workload() == spec.workload()) spec.clear_workload();
+      remove_job_files(spec);
+      return make_outdated_plan_error(latest_job_id);
     }
-    spdlog::info("job {}: {} partitions, {} clocks, staleness bound {}", requested_spec.job_id(),
-                 requested_spec.partition_count(), requested_spec.clock_count(),
-                 requested_spec.staleness_bound());
-    return requested_spec;
+    spdlog::info("job {}: {} partitions, {} clocks, staleness bound {}", spec.job_id(),
+                 spec.partition_count(), spec.clock_count(), spec.staleness_bound());
+    return spec;
   }
 
-  Result<pb::JobSpec> resume_job(pb::JobReply job, const pb::JobSpec& requested_spec) {
-    const bool has_same_id = job.spec().job_id() == requested_spec.job_id();
-    if (!has_same_id) {
-      RETURN_IF_ERROR(check_same_settings(job.spec(), requested_spec));
-      ASSIGN_OR_RETURN(workload_, models::parse_workload(job.spec().workload()));
-      if (job.spec().command_fingerprint() != requested_spec.command_fingerprint()) {
-        RETURN_IF_ERROR(check_input_is_comparable(job.spec(), workload_));
-      }
-      job_id_ = job.spec().job_id();
+  Status make_outdated_plan_error(uint64_t latest_job_id) const {
+    return make_error(options_.owns_cluster ? kOtherJobUnfinished : kPlanOutdated,
+                      "job {} has been submitted since the planning", latest_job_id);
+  }
+
+  Result<pb::JobSpec> resume_job(pb::JobReply job, pb::JobSpec spec) {
+    if (job.spec().job_id() != job_id_) return make_outdated_plan_error(job.spec().job_id());
+    pb::Submission submission = spec.submission();
+    submission.clear_validation();  // `train` stores its spec before the rows are pinned.
+    if (job.spec().submission().has_validation()) {
+      *submission.mutable_validation() = job.spec().submission().validation();
     }
-    pb::JobSpec spec = has_same_id ? requested_spec : job.spec();
-    // A sealed job is checked too: new bytes at its paths mean that the command is a later night's.
-    const bool is_sealed = job.sealed_index() != 0;
-    if (const Status error = check_input_is_unchanged(options_, workload_, is_sealed);
-        !error.ok()) {
-      if (error.code() != ErrorCode::kFailedPrecondition)
-        return make_unverified_input_error(spec, error);
-      return make_error(kOtherJobUnfinished,
-                        "cannot resume job {}: {}. {}, or {} to discard the job", spec.job_id(),
-                        error.message(),
-                        is_sealed ? "Its training on the earlier contents is complete. Move the "
-                                    "file away and repeat the command to export that model"
-                                  : "Restore the file",
-                        options_.discard_instruction);
-    }
-    RETURN_IF_ERROR(acquire_job_lease(options_, client_, job.spec()));
     if (protocol::needs_conversion(spec)) {
       ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(options_, spec, client_, job));
-      ASSIGN_OR_RETURN(workload_, models::parse_workload(spec.workload()));
-      RETURN_IF_ERROR(pack_workload(spec));
     }
+    *spec.mutable_submission() = submission;
+    RETURN_IF_ERROR(write_job_files(spec));
     pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);
-    resume.set_log_index(job.log_index());
-    const bool is_revised = spec.workload() != job.spec().workload() ||
-                            spec.max_bad_row_count() != job.spec().max_bad_row_count();
-    if (protocol::needs_conversion(job.spec()) || (is_revised && job.phase() != pb::PHASE_SEALED)) {
-      *resume.mutable_spec() = spec;
-      resume.clear_log_index();  // The old spec may pause the job at any moment.
+    pb::JobSpec& revision = *resume.mutable_spec() = spec;
+    // A spec that needs conversion may pause the job at any moment.
+    if (!protocol::needs_conversion(job.spec())) {
+      resume.set_log_index(job.log_index());
+      // No worker reads a sealed job's file list, of which spec may have only the summary.
+      if (job.phase() == pb::PHASE_SEALED) revision.set_workload(job.spec().workload());
+      if (revision.workload() == job.spec().workload() &&
+          revision.max_bad_row_count() == job.spec().max_bad_row_count() &&
+          google::protobuf::util::MessageDifferencer::Equals(revision.submission(),
+                                                             job.spec().submission())) {
+        resume.clear_spec();
+      }
     }
     if (resume.has_spec() || job.phase() == pb::PHASE_PAUSED) {
       RETURN_IF_ERROR(client_.control_job(spec.job_id(), resume, options_.outage_timeout).status());
@@ -316,7 +312,9 @@ class JobRunner {
   Status stop_if_diverged(const pb::JobSpec& spec, const pb::JobStatus& status) {
     const std::string reason = find_stop_reason(options_.quality_limits, workload_, status);
     if (reason.empty()) return {};
-    RETURN_IF_ERROR(acquire_job_lease(options_, client_, spec));
+    ASSIGN_OR_RETURN(const pb::JobReply job,
+                     client_.fetch_job(spec.job_id(), options_.outage_timeout));
+    RETURN_IF_ERROR(check_owns_job(options_, job.spec()));
     const auto request = client::make_control_request(pb::ControlRequest::SEAL, reason);
     return client_.control_job(status.job_id(), request, options_.outage_timeout).status();
   }
@@ -422,7 +420,7 @@ Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
   Status status = runner.run_new_or_unfinished_job(spec);
   if (status.ok()) return status;
   if (!runner.is_published_by_other_command(status)) return runner.explain_refusal(status);
-  return confirm_published_model(options).status();
+  return confirm_model_of_job(options, spec.job_id());
 }
 
 Result<uint64_t> confirm_published_model(const RunOptions& options) {
@@ -440,7 +438,7 @@ Result<uint64_t> confirm_published_model(const RunOptions& options) {
   if (!options.cluster.coordinators.empty()) {
     warn_if_unfinished(finish_job_if_sealed(options, model->metadata));
   }
-  RETURN_IF_ERROR(check_command_identity(options, model->metadata, location));
+  RETURN_IF_ERROR(check_model_identity(options, model->metadata, location));
   base::print_diagnostic("This command has already published its model.\nModel: {}\n", location);
   return model->metadata.job_id();
 }

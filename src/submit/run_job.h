@@ -2,8 +2,6 @@
 
 #include <chrono>
 #include <functional>
-#include <memory>
-#include <optional>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -11,25 +9,15 @@
 #include "client/operator_client.h"
 #include "protocol/job.pb.h"
 #include "submit/quality_limits.h"
-#include "submit/url_contents.h"
 
 namespace spotps::submit {
 
-// A published model records this, so that a repetition of its command can be recognized.
+// See model_identity.h.
 struct CommandIdentity {
   std::string options_fingerprint;
-  std::string input_fingerprint;    // Of the names, sizes and versions of the files of --data.
-  std::string details_fingerprint;  // Of --worker-command. Models of releases before 0.4.0 lack it.
-  uint64_t command_fingerprint = 0;  // As in JobSpec. Not recorded in the model.
-  // --data and --validation. The model records hashes of their URLs' queries and contents.
-  std::vector<std::string> input_locations;
-  std::vector<std::string> validation_locations;
-  std::vector<std::string> unversioned_urls;  // Of --data. See data::lacks_version.
-  std::shared_ptr<std::vector<pb::InputFile>> local_files =
-      std::make_shared<std::vector<pb::InputFile>>();  // The nonempty ones of --data.
-  // add_content_hashes sets these two.
-  UrlHashes url_content_hashes = {};
-  std::optional<uint64_t> local_content_hash = std::nullopt;
+  std::string worker_command;
+  uint64_t command_fingerprint = 0;          // As in JobSpec.
+  std::vector<std::string> input_locations;  // --data
 };
 
 struct RunOptions {
@@ -55,6 +43,7 @@ struct RunOptions {
   std::string init_model_directory;
   std::string init_model_pattern;
   CommandIdentity command_identity;
+  uint64_t job_id = 0;  // --job-id. If it is not 0, the command finishes this job or fails.
   pb::WorkerPrices prices;
   // The longest time without an active coordinator, or without any holder of a shard at export.
   base::Duration outage_timeout = std::chrono::minutes(10);
@@ -82,8 +71,8 @@ Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& r
 // Returns the cluster's latest job, after waiting up to options.outage_timeout for a coordinator.
 Result<pb::JobReply> fetch_latest_job(const RunOptions& options);
 
-// Submits the job of spec, or resumes the unfinished one if it has the same ID or the same
-// settings; loads the warm start; shows progress on standard error; writes
+// Submits the job of spec, or resumes the unfinished one if it has the same ID; pins the validation
+// rows; loads the warm start; shows progress on standard error; writes
 // commits.tsv, report.json and model/ in options.output_directory; and has "exported" logged.
 //
 // Blocks, and may be called before the coordinators listen. After a crash or an error at any point,

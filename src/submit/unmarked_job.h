@@ -3,14 +3,14 @@
 #include "models/workload.pb.h"
 #include "submit/job_command.h"
 
-// Release 0.1.0 stored no fingerprint of the command, and no source of a converted file. Its jobs
-// are compared on their files, input options and warm start.
+// Release 0.1.0 stored no fingerprint of the command, and no source of a converted file.
 namespace spotps::submit {
 
-// Returns whether command is the job's own, for all that the job has recorded. Sets the source of
-// each converted file in workload that command lists unchanged. Returns kOtherJobUnfinished if such
-// a source has changed, or if a new file leaves the answer open.
-Result<bool> match_unmarked_job(const JobCommand& command, const pb::JobSpec& spec,
-                                pb::Workload& workload);
+// Sets the source of each converted file in manifest that command lists unchanged.
+Status add_conversion_sources(const JobCommand& command, pb::Manifest& manifest);
+
+// Returns kOtherJobUnfinished unless command's --data selects the files of workload. It may also
+// select new ones only if the job is in --output, which shows that the command is no later night's.
+Status check_unmarked_job_input(const JobCommand& command, const pb::Workload& workload);
 
 }  // namespace spotps::submit

@@ -1,22 +1,35 @@
 #pragma once
 
+#include <optional>
+
 #include "models/workload.pb.h"
 #include "submit/run_job.h"
 
-// A copy of a built-in model's --validation, with which a job that outlives those files is judged.
+// A built-in model is judged on a copy of --validation that is made before its job is submitted.
+// The copy is in options.scratch_directory, and also in the bucket if --output is one.
 namespace spotps::submit {
 
-// Writes the copy in options.scratch_directory. A failure is only logged.
-void copy_validation_rows(const RunOptions& options, const pb::JobSpec& spec,
-                          const pb::Workload& workload);
+// Makes the copy and records it in spec, unless spec has one that still exists. Then --validation
+// is not read.
+//
+// A lost copy is made again, and so is that of other locations. The rows must then be the recorded
+// ones, unless a command with --job-id has another --validation or none.
+Status pin_validation_rows(const RunOptions& options, const pb::Workload& workload,
+                           pb::JobSpec& spec);
 
-struct ValidationRows {
-  pb::Manifest manifest;
-  Status source_status;  // If it is an error, manifest is that of the copy.
-};
+// Requires that spec has a copy.
+Result<pb::Manifest> open_validation_copy(const RunOptions& options, const pb::JobSpec& spec);
 
-// As make_validation_manifest. If a location or some of the files are deleted, or a URL has
-// expired, returns the copy that was made for the same job and locations, if there is one.
-Result<ValidationRows> locate_validation_rows(const RunOptions& options, const pb::JobSpec& spec);
+// Returns the same rows with the features of the model at model_location, if the job drops some.
+Result<std::optional<pb::Manifest>> open_init_model_copy(const RunOptions& options,
+                                                         const pb::JobSpec& spec,
+                                                         const std::string& model_location);
+
+Status remove_validation_copy(const pb::JobSpec& spec);
+
+bool compares_with_initial_model(const RunOptions& options, const pb::JobSpec& spec);
+
+// Explains an error that prevents that comparison.
+Status make_comparison_error(const Status& error);
 
 }  // namespace spotps::submit

@@ -3,18 +3,12 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 #include "base/free_memory.h"
-#include "data/features/columns.h"
 #include "data/parallel_scan.h"
 #include "models/model.h"
-#include "models/store/model_input.h"
-#include "models/store/stored_model.h"
+#include "models/workload.h"
 #include "submit/init_model.h"
-#include "submit/job_command.h"
 #include "submit/job_errors.h"
-#include "submit/prepare_job.h"
 #include "submit/validation_copy.h"
 
 namespace spotps::submit {
@@ -27,10 +21,6 @@ constexpr base::Duration kInitialLookupTimeout = 10s;
 
 using SubsetSource = absl::FunctionRef<Result<ModelSubset>(const ValidationInput&)>;
 
-bool compares_with_initial_model(const RunOptions& options, const pb::JobSpec& spec) {
-  return has_warm_start(spec) && !std::isinf(options.quality_limits.max_regression);
-}
-
 Status collect_keys(const RunOptions& options, const pb::Manifest& manifest,
                     KeyCollector& collector) {
   const auto add_batch = [&](const data::ExampleBatch& batch, bool&) {
@@ -38,45 +28,6 @@ Status collect_keys(const RunOptions& options, const pb::Manifest& manifest,
   };
   const auto check_interrupt = [&](bool&) { return options.check_interrupt(); };
   return data::scan_rows<bool>(manifest, add_batch, check_interrupt).status();
-}
-
-std::set<std::string> list_features(const pb::InputSchema& schema) {
-  std::set<std::string> names;
-  for (const data::Column& column : data::make_feature_columns(schema)) names.insert(column.name);
-  for (const pb::ColumnCross& cross : schema.crosses()) names.insert(data::describe_cross(cross));
-  return names;
-}
-
-// Returns --validation as `predict` reads it for --init-model, and collects its keys. Returns
-// nothing if the job has all of that model's features, or --validation lacks one of them.
-Result<std::optional<pb::Manifest>> read_dropped_features(const RunOptions& options,
-                                                          const ValidationInput& input,
-                                                          KeyCollector& collector) {
-  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
-                   models::read_model_metadata(input.initial_model_location));
-  const pb::InputSchema& schema = metadata.input_schema();
-  if (schema.format() == pb::FORMAT_DETECT || input.manifest.has_synthetic() ||
-      std::ranges::includes(list_features(input.manifest.schema()), list_features(schema))) {
-    return std::optional<pb::Manifest>();
-  }
-  Result<pb::Manifest> manifest =
-      models::make_model_manifest(schema,
-                                  {.locations = options.validation_paths,
-                                   .label_type = pb::LABEL_IGNORED,
-                                   .max_bad_row_count = input.manifest.max_bad_row_count(),
-                                   .listing_filter = make_output_filter(options)},
-                                  get_validation_scratch_directory(options) + "/init-model");
-  const Status status =
-      manifest.ok() ? collect_keys(options, *manifest, collector) : manifest.status();
-  if (status.ok()) {
-    // The copy lacks these features, and the remaining files have other rows than it.
-    RETURN_IF_ERROR(name_option("--validation", input.source_status));
-    return std::optional(*std::move(manifest));
-  }
-  if (status.code() != ErrorCode::kInvalidArgument) return status;
-  spdlog::warn("--init-model is scored without the features that this job drops: {}",
-               status.message());
-  return std::optional<pb::Manifest>();
 }
 
 Status add_initial_predictions(const RunOptions& options, const pb::Manifest& manifest,
@@ -130,7 +81,8 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
                          ValidationInput& input) {
   ASSIGN_OR_RETURN(input.initial_model_location, locate_planned_init_model(options, spec));
   ASSIGN_OR_RETURN(const std::optional<pb::Manifest> manifest,
-                   read_dropped_features(options, input, collector));
+                   open_init_model_copy(options, spec, input.initial_model_location));
+  if (manifest) RETURN_IF_ERROR(collect_keys(options, *manifest, collector));
   input.keys = std::move(collector).build_set();
   ASSIGN_OR_RETURN(ModelSubset model, get_initial_values(input));
   if (manifest) RETURN_IF_ERROR(add_initial_predictions(options, *manifest, model, input));
@@ -140,19 +92,11 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
 
 Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec& spec,
                                    SubsetSource get_initial_values) {
-  Result<ValidationRows> rows = locate_validation_rows(options, spec);
-  if (!rows.ok()) {
-    return make_error(rows.status().code(),
-                      "--validation: {}; repeat the command once it is readable, with other rows, "
-                      "or without --validation to judge the model by its training loss",
-                      rows.status().message());
-  }
-  ValidationInput input = {.manifest = std::move(rows->manifest),
-                           .source_status = rows->source_status};
+  Result<pb::Manifest> manifest = open_validation_copy(options, spec);
+  RETURN_IF_ERROR(name_option("the copy of --validation", manifest.status()));
+  ValidationInput input = {.manifest = *std::move(manifest)};
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
-  const models::Model& model = models::get_model(workload.model().kind());
-  RETURN_IF_ERROR(name_option("--validation", model.check_input(workload.model(), input.manifest)));
-  input.reader_options = model.get_reader_options();
+  input.reader_options = models::get_model(workload.model().kind()).get_reader_options();
   KeyCollector collector(spec.shard_count());
   RETURN_IF_ERROR(name_option("--validation", collect_keys(options, input.manifest, collector)));
   if (!compares_with_initial_model(options, spec)) {
@@ -162,10 +106,7 @@ Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec&
   const Status status =
       add_initial_model(options, spec, get_initial_values, std::move(collector), input);
   if (status.ok()) return input;
-  return make_error(status.code(),
-                    "cannot compare the model with --init-model: {}; repeat the command once it is "
-                    "readable, or with --max-regression inf",
-                    status.message());
+  return make_comparison_error(status);
 }
 
 Result<ModelSubset> fetch_initial_values(RunOptions options, uint64_t job_id, const KeySet& keys) {

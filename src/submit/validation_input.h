@@ -17,7 +17,6 @@ struct IndexedBatch {
 // What the validation of a predictive model needs, besides the trained values.
 struct ValidationInput {
   pb::Manifest manifest;
-  Status source_status;                // See ValidationRows.
   data::ReaderOptions reader_options;  // What the model needs of manifest.
   KeySet keys;
   // All rows, with indexes into keys. If it is empty, the validation reads them again.
@@ -30,7 +29,7 @@ struct ValidationInput {
   std::vector<float> initial_predictions;
 };
 
-// Reads --validation, and the files of the warm-start model. Requires options.validation_paths.
+// Reads the pinned rows of --validation, which spec must have, and the warm-start model's files.
 Result<ValidationInput> read_validation_input(const RunOptions& options, const pb::JobSpec& spec);
 
 // Prepares the ValidationInput of a submitted job in the background. It fetches the warm start's

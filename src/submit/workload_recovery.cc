@@ -98,6 +98,7 @@ Result<pb::Workload> plan_workload_again(const JobCommand& command, const pb::Jo
 Result<pb::Workload> recover_legacy_workload(const JobCommand& command, const pb::JobSpec& spec,
                                              const Status& read_error) {
   JobOptions job = command.job;
+  RETURN_IF_ERROR(list_input(job.input, command.run).status());
   migration::restore_legacy_file_order(job.input);
   Result<pb::Workload> new_plan =
       plan_workload_again({job, command.run, command.scratch_directory}, spec);
@@ -208,7 +209,7 @@ Status recover_conversions(const std::string& scratch_directory, bool is_sealed,
     Result<pb::InputFile> file =
         convert_file_again(manifest, index, scratch_directory, thread_count);
     const Status error = file.status();
-    // check_input_is_unchanged reports a changed source.
+    // check_recorded_files reports a changed source.
     if (!is_sealed && error.code() != ErrorCode::kNotFound &&
         error.code() != ErrorCode::kFailedPrecondition &&
         !is_expired_url(manifest.files(index).source().location(), error)) {

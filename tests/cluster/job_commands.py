@@ -60,6 +60,9 @@ class JobCluster:
     def get_status(self):
         return wait_until(lambda: get_status(self.address), "a status")
 
+    def get_job_id_arguments(self):
+        return ["--job-id", self.get_status()["job_id"]]
+
     def wait_for_phase(self, phase):
         wait_until(lambda: self.get_status()["phase"] == phase, f"phase {phase}")
 

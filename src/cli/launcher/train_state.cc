@@ -10,9 +10,11 @@
 #include "etcd/etcd_executable.h"
 #include "net/certificates.h"
 #include "rpc/timing.h"
+#include "submit/init_model.h"
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
+#include "submit/model_identity.h"
 
 namespace spotps::cli {
 namespace {
@@ -147,7 +149,10 @@ Status plan_on_starting_cluster(const submit::JobCommand& command, const LaunchO
   RETURN_IF_ERROR(write_layout(directory + kPendingLayoutFile, launch.layout));
   RETURN_IF_ERROR(start_cluster(launch, state));
   auto checked_etcd_path = std::async(std::launch::async, etcd::find_etcd_executable);
-  ASSIGN_OR_RETURN(state.spec, submit::make_new_spec(command));
+  submit::RunOptions run = command.run;
+  RETURN_IF_ERROR(submit::select_last_init_model(run));
+  ASSIGN_OR_RETURN(state.spec, submit::plan_command({command.job, run, command.scratch_directory,
+                                                     command.is_job_in_output}));
   RETURN_IF_ERROR(checked_etcd_path.get().status());
   RETURN_IF_ERROR(write_spec(directory, state.spec));
   base::FileSystem& file_system = base::get_posix_file_system();
@@ -157,6 +162,7 @@ Status plan_on_starting_cluster(const submit::JobCommand& command, const LaunchO
 
 Status create_job(const submit::JobCommand& command, LaunchOptions& launch, TrainState& state) {
   const std::string directory = get_state_directory(launch.output_directory);
+  RETURN_IF_ERROR(submit::check_may_start_job(command.run));
   RETURN_IF_ERROR(remove_pending_nodes(directory));
   RETURN_IF_ERROR(check_is_unused(directory));
   ASSIGN_OR_RETURN(launch.layout,

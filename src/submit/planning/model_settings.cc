@@ -90,12 +90,6 @@ void mark_inherited_settings(JobOptions given_options, pb::JobSpec& spec) {
   });
 }
 
-void remove_inherited_settings(google::protobuf::Map<std::string, std::string>& settings) {
-  const std::vector<std::string> names = absl::StrSplit(settings[kInheritedSetting], ' ');
-  for (const std::string& name : names) settings.erase(name);
-  settings.erase(kInheritedSetting);
-}
-
 void add_inherited_settings(const pb::JobSpec& stored_spec,
                             google::protobuf::Map<std::string, std::string>& settings) {
   const auto names = stored_spec.settings().find(kInheritedSetting);

@@ -26,9 +26,6 @@ Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& option
 // Records which of spec's settings given_options left to the model.
 void mark_inherited_settings(JobOptions given_options, pb::JobSpec& spec);
 
-// Removes the mark of mark_inherited_settings, and the settings that it names.
-void remove_inherited_settings(google::protobuf::Map<std::string, std::string>& settings);
-
 // Adds the settings that stored_spec inherited to those that a repeated command leaves unset. The
 // model may have been deleted since.
 void add_inherited_settings(const pb::JobSpec& stored_spec,

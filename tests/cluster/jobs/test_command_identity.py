@@ -93,7 +93,7 @@ def test_other_query_is_not_given_the_sealed_job(storage, cluster, make_argument
     storage.put_object("/day-1", make_rows(1))
     cluster.seal_job(*make_arguments(f"{storage.url}/export?day=1&X-Amz-Signature=old"))
     next_night = cluster.run_submitter(*make_arguments(f"{storage.url}/export?day=2"))
-    assert next_night.wait_for_exit() == 1 and not (tmp_path / "out" / "model").exists()
+    assert next_night.wait_for_exit() == 6 and not (tmp_path / "out" / "model").exists()
     cluster.run_submitter(
         *make_arguments(f"{storage.url}/export?X-Amz-Signature=new&day=1")).wait_for_success()
 
@@ -183,9 +183,9 @@ def test_other_order_of_the_locations_is_other_input(cluster, make_arguments, tm
     directory = write_parts(tmp_path / "input", [10, 20], encode=bytes)
     paths = [directory / "part-1", directory / "part-0"]
     cluster.seal_job(*make_arguments(*paths))
-    for locations in (paths[::-1], [directory]):
+    for locations in (paths[::-1], [directory], [paths[0], directory]):
         assert cluster.run_submitter(*make_arguments(*locations)).wait_for_exit() == 6
-    cluster.run_submitter(*make_arguments(paths[0], directory)).wait_for_success()
+    cluster.run_submitter(*make_arguments(*paths)).wait_for_success()
 
 
 def test_other_output_does_not_take_the_job_of_an_exporting_submitter(storage, cluster, tmp_path):
@@ -201,19 +201,6 @@ def test_other_output_does_not_take_the_job_of_an_exporting_submitter(storage, c
     assert second_submitter.wait_for_exit() == 6
 
 
-def test_other_output_gets_the_job_only_after_its_submitter_has_died(cluster, tmp_path):
-    arguments = ["--model", "integer", "--data", write_parts(tmp_path / "input", [10], bytes)]
-    submitter = cluster.start_submitter(*arguments, "--output", tmp_path / "out")
-    cluster.wait_for_phase("running")
-    cluster.coordinator.kill()
-    cluster.start_coordinator()
-    arguments += ["--output", tmp_path / "other"]
-    assert cluster.run_submitter(*arguments).wait_for_exit() == 6
-    submitter.kill()
-    cluster.run_job(*arguments).wait_for_success()
-    assert read_key_counts(tmp_path / "other") == {0: 10}
-
-
 @pytest.mark.parametrize("max_loss, expected_status", [(10, 0), (1e-9, 3)])
 def test_other_output_leaves_the_job_to_its_returning_command(storage, cluster, tmp_path, max_loss,
                                                               expected_status):
@@ -227,7 +214,8 @@ def test_other_output_leaves_the_job_to_its_returning_command(storage, cluster, 
     other_barrier, own_barrier = make_barrier("/other/report"), make_barrier("/out/report")
     storage.select_request_fault = lambda request: other_barrier(request) or own_barrier(request)
     other_submitter = cluster.start_submitter(*arguments, "s3://bucket/other",
-                                              "--max-validation-loss", max_loss)
+                                              "--max-validation-loss", max_loss,
+                                              *cluster.get_job_id_arguments())
     other_barrier.wait_for_request()
     own_submitter = cluster.start_submitter(*arguments, "s3://bucket/out")
     own_barrier.wait_for_request()
@@ -243,7 +231,8 @@ def test_first_night_finishes_with_an_output_outside_its_pattern(cluster, tmp_pa
                  "--init-model", tmp_path / "models/*/model", "--output"]
     assert cluster.run_submitter(*arguments, tmp_path / "other").wait_for_exit() == 1
     cluster.seal_job(*arguments, tmp_path / "models/1")
-    cluster.run_submitter(*arguments, tmp_path / "other").wait_for_success()
+    cluster.run_submitter(*arguments, tmp_path / "other",
+                          *cluster.get_job_id_arguments()).wait_for_success()
     assert read_key_counts(tmp_path / "other") == {0: 10}
 
 
@@ -254,7 +243,7 @@ def test_command_on_a_copy_does_not_redirect_the_running_job(cluster, make_argum
     copy = shutil.copytree(tmp_path / "input", tmp_path / "copy")
     cluster.abandon_job(*arguments)
     submitter = cluster.start_submitter("--model", "integer", "--data", copy, "--output",
-                                        tmp_path / "other")
+                                        tmp_path / "other", *cluster.get_job_id_arguments())
     wait_until(lambda: "resuming job" in submitter.read_log(), "the resume")
     submitter.kill()
     shutil.rmtree(copy)
@@ -268,13 +257,15 @@ def test_command_on_a_copy_does_not_redirect_the_running_job(cluster, make_argum
 def test_moved_input_resumes_the_job(cluster, make_arguments, tmp_path, encode, is_moved_back):
     directory = write_parts(tmp_path / "input", [10, 20], encode)
     cluster.abandon_job(*make_arguments(directory))
+    job_id_arguments = cluster.get_job_id_arguments()
     for name in ["moved", "input"][:1 + is_moved_back]:
         directory = directory.rename(tmp_path / name)
-        submitter = cluster.start_submitter(*make_arguments(directory))
+        assert cluster.run_submitter(*make_arguments(directory)).wait_for_exit() == 6
+        submitter = cluster.start_submitter(*make_arguments(directory), *job_id_arguments)
         wait_until(lambda: "resuming job" in submitter.read_log() or not submitter.is_running())
         assert submitter.is_running()
         submitter.kill()
-    cluster.run_job(*make_arguments(directory)).wait_for_success()
+    cluster.run_job(*make_arguments(directory), *job_id_arguments).wait_for_success()
     assert read_key_counts(tmp_path / "out") == {0: 10, 1: 20}
 
 
@@ -297,8 +288,7 @@ def test_listing_with_a_moved_and_a_new_file_is_other_input(cluster, make_argume
     submitter = cluster.run_submitter(*arguments)
     assert submitter.wait_for_exit() == 6
     assert "lacks 1 of its 1 files and has new ones" in submitter.read_log()
-    new_path.write_bytes(b"")
-    cluster.run_submitter(*arguments).wait_for_success()
+    cluster.run_submitter(*arguments, *cluster.get_job_id_arguments()).wait_for_success()
     assert read_key_counts(tmp_path / "out") == {0: 10}
 
 
@@ -310,7 +300,8 @@ def test_job_with_two_paths_of_a_file_finishes_with_another_output(cluster, tmp_
     cluster.seal_job(*arguments, tmp_path / "out")
     (directory / "link").unlink()
     (directory / "link").symlink_to("part-0")
-    cluster.run_submitter(*arguments, tmp_path / "other").wait_for_success()
+    cluster.run_submitter(*arguments, tmp_path / "other",
+                          *cluster.get_job_id_arguments()).wait_for_success()
 
 
 def test_job_that_has_inherited_less_finishes_with_another_output(cluster, tmp_path):
@@ -327,7 +318,7 @@ def test_job_that_has_inherited_less_finishes_with_another_output(cluster, tmp_p
     arguments += ["--init-model", manifest_path.parent, "--output"]
     cluster.seal_job(*arguments, tmp_path / "out")
     manifest_path.write_text(manifest_text)
-    arguments.append(tmp_path / "other")
+    arguments += [tmp_path / "other", *cluster.get_job_id_arguments()]
     assert cluster.run_submitter(*arguments, "--admission-count", 3).wait_for_exit() == 6
     cluster.run_submitter(*arguments).wait_for_success()
 
@@ -584,7 +575,10 @@ def test_other_query_with_the_same_etag_is_not_given_the_sealed_job(
     next_night = cluster.run_submitter(*make_arguments(f"{storage.url}/export?day=2"))
     assert next_night.wait_for_exit() == 6
     storage.objects["/day-1"] = first_day
-    cluster.run_submitter(*make_arguments(f"{storage.url}/export?day=1&token=2")).wait_for_success()
+    # The job has a hash only of a URL with a query.
+    job_id_arguments = [] if "?" in location else cluster.get_job_id_arguments()
+    cluster.run_submitter(*make_arguments(f"{storage.url}/export?day=1&token=2"),
+                          *job_id_arguments).wait_for_success()
     assert read_key_counts(tmp_path / "out") == {1: 10}
 
 
@@ -680,21 +674,14 @@ def test_job_without_a_sample_or_a_version_accepts_a_new_token(storage, cluster,
     cluster.run_submitter(*make_arguments(f"{storage.url}/day?token=2")).wait_for_success()
 
 
-lacks_content_hash = pytest.mark.xfail(strict=True, raises=AssertionError,
-                                       reason="the job has recorded only a size and a version")
-
-
-@pytest.mark.parametrize("tag, query, expected_status", [
-    ('"v1"', "day=1&token=2", 0),
-    pytest.param("", "day=1&token=2", 0, marks=lacks_content_hash),
-    pytest.param('"v1"', "day=2&token=2", 6, marks=lacks_content_hash)])
-def test_expired_url_of_an_earlier_release_is_renewed(storage, start_train, tag, query,
-                                                      expected_status):
+@pytest.mark.parametrize("tag", ['"v1"', ""])
+def test_expired_url_of_an_earlier_release_is_renewed_only_with_the_job_id(storage, start_train,
+                                                                           tag):
     for day in (1, 2):
         storage.objects[f"/day-{day}"] = (make_rows(day), tag)
     arguments = ["--model", "integer", "--coordinator-count", 1, "--data"]
     train = start_train(*arguments, f"{storage.url}/export?day=1&token=1", "--workers", 0)
-    train.wait_for_status(lambda status: status["phase"] == "running")
+    job_id = train.wait_for_status(lambda status: status["phase"] == "running")["job_id"]
     train.kill()
     spec_path = train.output_directory / "cluster" / "job.pb"
     hash_tag = b"\x81\x02"  # Of InputFile.url_content_hash, which no earlier release has.
@@ -705,8 +692,31 @@ def test_expired_url_of_an_earlier_release_is_renewed(storage, start_train, tag,
     select_day = storage.select_request_fault
     storage.select_request_fault = \
         lambda request: "deny" if "token=1" in request.path else select_day(request)
-    repetition = start_train(*arguments, f"{storage.url}/export?{query}", "--workers", 1)
-    assert repetition.wait_for_exit() == expected_status
+    for day in (2, 1):
+        url = f"{storage.url}/export?day={day}&token=2"
+        refusal = start_train(*arguments, url, "--workers", 1)
+        assert refusal.wait_for_exit() == 6 and f"--job-id {job_id}" in refusal.read_log()
+    start_train(*arguments, url, "--workers", 1, "--job-id", job_id).wait_for_success()
+    assert read_key_counts(train.output_directory) == {1: 10}
+
+
+def test_model_of_release_0_3_0_is_not_given_to_a_url_without_its_job_id(storage, cluster,
+                                                                         make_arguments, tmp_path):
+    for day in (1, 2):
+        storage.objects[f"/day-{day}"] = (make_rows(day), '"v1"')
+    cluster.run_job(*make_arguments(f"{storage.url}/export?day=1")).wait_for_success()
+    manifest_path = tmp_path / "out" / "model" / "model.json"
+    manifest = json.loads(manifest_path.read_text())
+    del manifest["checksum"]
+    manifest["job_settings"] = {name: manifest["job_settings"][name]
+                                for name in ("input-fingerprint", "options-fingerprint")}
+    manifest_path.write_text(json.dumps(manifest))
+    for location in ("export?day=2", "export?day=1"):
+        arguments = make_arguments(f"{storage.url}/{location}")
+        refusal = cluster.run_submitter(*arguments)
+        assert refusal.wait_for_exit() == 1
+        assert f"--job-id {manifest['job_id']}" in refusal.read_log()
+    cluster.run_submitter(*arguments, "--job-id", manifest["job_id"]).wait_for_success()
 
 
 def test_renewed_token_of_the_data_needs_no_validation_url(storage, tmp_path):
@@ -861,142 +871,16 @@ def test_submitter_gives_up_on_a_frozen_output(cluster, mounted_output, make_arg
     assert submitter.wait_for_exit(timeout_seconds=5) == 1
 
 
-def seal_job_and_delete_its_input(cluster, directory):
-    """Returns the job's arguments without --validation."""
-    for name in ("input", "validation"):
-        (directory / name).write_bytes(b"1 1:1\n0 2:1\n" * 1000)
-    arguments = ["--data", directory / "input", "--output", directory / "out"]
-    cluster.seal_job(*arguments, "--validation", directory / "validation")
-    for name in ("input", "validation"):
-        (directory / name).unlink()
-    return arguments
-
-
-def test_sealed_job_finishes_without_its_validation_input(cluster, tmp_path):
-    arguments = seal_job_and_delete_its_input(cluster, tmp_path)
-    submitter = cluster.run_submitter(*arguments, "--validation", tmp_path / "validation")
-    assert submitter.wait_for_exit() == 0
-
-
-@pytest.mark.parametrize("is_url", [False, True], ids=["deleted file", "expired URL"])
-def test_lost_validation_rows_still_reject_the_model(storage, cluster, tmp_path, is_url):
-    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
-    inverted_rows = b"0 1:1\n1 2:1\n" * 700
-    (tmp_path / "validation").write_bytes(inverted_rows)
-    storage.put_object("/validation", inverted_rows)
-    location = f"{storage.url}/validation?Signature=1" if is_url else tmp_path / "validation"
-    arguments = ["--data", tmp_path / "input", "--output", tmp_path / "out", "--validation"]
-    cluster.seal_job(*arguments, location)
-    (tmp_path / "validation").unlink()
-    storage.select_request_fault = lambda request: "deny"
-    assert cluster.run_submitter(*arguments, tmp_path / "other").wait_for_exit() == 1
-    assert cluster.run_submitter(*arguments, location).wait_for_exit() == 3
-    report = json.loads((tmp_path / "out" / "report.json").read_text())
-    assert report["validation_example_count"] == 1400
-    assert not (tmp_path / "out" / "converted-input").exists()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/sealed-job-needs-its-validation.md")
-def test_other_machine_finishes_the_job_without_its_validation_input(storage, cluster, tmp_path):
-    for name in ("input", "validation"):
-        storage.put_object(f"/bucket/{name}", b"1 1:1\n0 2:1\n" * 1000)
-    arguments = ["--data", "s3://bucket/input", "--validation", "s3://bucket/validation",
-                 "--output", "s3://bucket/out", "--work-directory"]
-    cluster.seal_job(*arguments, tmp_path / "first")
-    del storage.objects["/bucket/validation"]
-    assert cluster.run_submitter(*arguments, tmp_path / "second").wait_for_exit() == 0
-
-
-def test_sealed_job_names_how_to_finish_without_its_validation(cluster, tmp_path):
-    arguments = seal_job_and_delete_its_input(cluster, tmp_path)
-    shutil.rmtree(tmp_path / "out")  # It has the copy of the validation rows.
-    refusal = cluster.run_submitter(*arguments, "--validation", tmp_path / "validation")
-    assert refusal.wait_for_exit() == 1 and "or without --validation" in refusal.read_log()
-    cluster.run_submitter(*arguments).wait_for_success()
-
-
-def test_partly_deleted_validation_rows_still_reject_the_model(cluster, tmp_path):
-    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
-    (tmp_path / "hour-1").write_bytes(b"0 1:1\n1 2:1\n" * 700)
-    (tmp_path / "hour-2").write_bytes(b"1 1:1\n0 2:1\n" * 100)
-    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "hour-*",
-                 "--output", tmp_path / "out"]
-    cluster.seal_job(*arguments)
-    (tmp_path / "hour-1").unlink()
-    assert cluster.run_submitter(*arguments).wait_for_exit() == 3
-
-
-@pytest.mark.parametrize("deleted_names, written_name, expected_status, expected_row_count", [
-    (["hour-1"], "hour-3", 3, 1600), ([], "hour-3", 3, 1700), (["hour-1"], "hour-2", 0, 100),
-    ([], "hour-1", 0, 300)], ids=["rotated", "extended", "replaced", "corrected"])
-def test_validation_copy_replaces_only_deleted_files(cluster, tmp_path, deleted_names, written_name,
-                                                     expected_status, expected_row_count):
-    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
-    (tmp_path / "hour-1").write_bytes(b"0 1:1\n1 2:1\n" * 700)
-    (tmp_path / "hour-2").write_bytes(gzip.compress(b"1 1:1\n0 2:1\n" * 100))
-    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "hour-*",
-                 "--output", tmp_path / "out"]
-    cluster.seal_job(*arguments)
-    for name in deleted_names:
-        (tmp_path / name).unlink()
-    (tmp_path / written_name).write_bytes(b"1 1:1\n0 2:1\n" * 50)
-    assert cluster.run_submitter(*arguments).wait_for_exit() == expected_status
-    report = json.loads((tmp_path / "out" / "report.json").read_text())
-    assert report["validation_example_count"] == expected_row_count
-
-
-def test_validation_copy_is_not_compared_with_predictions_of_other_rows(cluster, tmp_path):
-    for name, repeat_count in [("input", 1000), ("hour-1", 700), ("hour-2", 100)]:
-        (tmp_path / name).write_text("label,site,user\n" + "1,a,x\n0,b,y\n" * repeat_count)
-    arguments = ["--data", tmp_path / "input"]
-    cluster.run_job(*arguments, "--output", tmp_path / "initial").wait_for_success()
-    arguments += ["--init-model", tmp_path / "initial" / "model", "--ignore-columns", "user",
-                  "--validation", tmp_path / "hour-*", "--output", tmp_path / "out"]
-    cluster.seal_job(*arguments)
-    (tmp_path / "hour-1").unlink()
-    refusal = cluster.run_submitter(*arguments)
-    assert refusal.wait_for_exit() == 1 and "--max-regression inf" in refusal.read_log()
-    cluster.run_submitter(*arguments, "--max-regression", "inf").wait_for_success()
-
-
 def test_suspended_submitter_reports_the_takeover_of_its_job(cluster, tmp_path):
     arguments = ["--model", "integer", "--data", write_parts(tmp_path / "input", [10], bytes),
                  "--output"]
     submitter = cluster.start_submitter(*arguments, tmp_path / "out")
     cluster.wait_for_phase("running")
     submitter.send_signal(signal.SIGSTOP)
-    cluster.run_job(*arguments, tmp_path / "other").wait_for_success()
+    cluster.run_job(*arguments, tmp_path / "other",
+                    *cluster.get_job_id_arguments()).wait_for_success()
     submitter.send_signal(signal.SIGCONT)
     assert submitter.wait_for_exit() == 1 and "another command has ended" in submitter.read_log()
     assert not (tmp_path / "out" / "model").exists()
     cluster.run_job(*arguments, tmp_path / "out").wait_for_success()
     assert read_key_counts(tmp_path / "other") == read_key_counts(tmp_path / "out") == {0: 10}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/deleted-and-appended-validation-passes-gate.md")
-def test_appended_validation_file_does_not_hide_a_deleted_one(cluster, tmp_path):
-    (tmp_path / "input").write_bytes(b"1 1:1\n0 2:1\n" * 1000)
-    (tmp_path / "hour-1").write_bytes(b"0 1:1\n1 2:1\n" * 700)
-    (tmp_path / "hour-2").write_bytes(b"1 1:1\n0 2:1\n" * 100)
-    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "hour-*",
-                 "--output", tmp_path / "out"]
-    cluster.seal_job(*arguments)
-    (tmp_path / "hour-1").unlink()
-    with (tmp_path / "hour-2").open("ab") as file:
-        file.write(b"1 1:1\n")
-    assert cluster.run_submitter(*arguments).wait_for_exit() == 3
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/empty-validation-file-hides-copy.md")
-def test_validation_file_without_rows_does_not_hide_the_copy(cluster, tmp_path):
-    for name, repeat_count in [("input", 1000), ("hour-1", 700), ("hour-2", 0)]:
-        (tmp_path / name).write_text("label,site\n" + "1,a\n0,b\n" * repeat_count)
-    arguments = ["--data", tmp_path / "input", "--validation", tmp_path / "hour-*",
-                 "--output", tmp_path / "out"]
-    cluster.seal_job(*arguments)
-    (tmp_path / "hour-1").unlink()
-    submitter = cluster.run_submitter(*arguments)
-    assert submitter.wait_for_exit() == 0, submitter.read_log()

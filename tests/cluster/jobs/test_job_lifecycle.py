@@ -275,8 +275,10 @@ def test_export_error_keeps_the_job(cluster, tmp_path):
     (tmp_path / "out" / "report.json" / "obstacle").mkdir(parents=True)
     submitter, _ = cluster.start_job("out", make_job_arguments(5))
     assert submitter.wait_for_exit() == 1 and "report.json" in submitter.read_log()
-    assert cluster.wait_for_status()["phase"] == "sealed"
-    cluster.run_command("submit", *make_job_arguments(5), "--output", tmp_path / "other")
+    status = cluster.wait_for_status()
+    assert status["phase"] == "sealed"
+    cluster.run_command("submit", *make_job_arguments(5), "--output", tmp_path / "other",
+                        "--job-id", status["job_id"])
     check_job_result(tmp_path / "other", 5)
 
 

@@ -76,7 +76,8 @@ def test_repeated_command_leaves_a_revived_job_to_an_attached_submitter(storage,
     with stop_nodes():
         (tmp_path / "nodes").rename(tmp_path / "replaced")
         (tmp_path / "backup").rename(tmp_path / "nodes")
-    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", tmp_path / "other")
+    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", tmp_path / "other",
+                                              *cluster.get_job_id_arguments())
     wait_until(lambda: "resuming job" in other_submitter.read_log(), "the job is resumed")
     cluster.run_submitter(*OWN_ARGUMENTS).wait_for_success()
     cluster.start_worker()
@@ -99,7 +100,8 @@ def test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter(storage,
     other_barrier = RequestBarrier(
         lambda request: request.command == "PUT" and "/other/report" in request.path)
     storage.select_request_fault = other_barrier
-    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", "s3://bucket/other")
+    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", "s3://bucket/other",
+                                              *cluster.get_job_id_arguments())
     other_barrier.wait_for_request()
     cluster.run_submitter(*OWN_ARGUMENTS).wait_for_success()
     other_barrier.release_requests()
@@ -107,9 +109,7 @@ def test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter(storage,
     assert cluster.get_status()["phase"] == "exported"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/failover-reassigns-job-lease.md")
-def test_exporting_submitter_keeps_its_lease_across_a_failover(storage, cluster, tmp_path):
+def test_exporting_submitter_keeps_its_job_across_a_failover(storage, cluster, tmp_path):
     own_barrier = RequestBarrier(lambda request: is_write_of(request, "model.json"))
     storage.select_request_fault = own_barrier
     cluster.start_worker()
@@ -124,24 +124,24 @@ def test_exporting_submitter_keeps_its_lease_across_a_failover(storage, cluster,
     other_barrier = RequestBarrier(
         lambda request: request.command == "PUT" and "/other/report" in request.path)
     storage.select_request_fault = other_barrier
-    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", "s3://bucket/other")
+    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", "s3://bucket/other",
+                                              *cluster.get_job_id_arguments())
     other_barrier.wait_for_request()
     cluster.coordinator.kill()
     cluster.start_coordinator()
     cluster.get_status()
-    # The first request after the lease's expiry is granted, so several commands compete for it.
     repetitions = []
     for index in range(16):
         repetitions.append(
             cluster.start_submitter(*OWN_ARGUMENTS, "--work-directory", tmp_path / f"work-{index}"))
-        time.sleep(0.06)  # Spreads their requests over the polling interval.
+        time.sleep(0.06)
     for repetition in repetitions:
         repetition.wait_for_success()
     other_barrier.release_requests()
     other_submitter.wait_for_success()
 
 
-def test_repeated_command_exits_if_the_coordinator_dies_during_its_lease_wait(storage, cluster):
+def test_repeated_command_exits_without_a_coordinator(storage, cluster):
     storage.select_request_fault = barrier = RequestBarrier(
         lambda request: is_write_of(request, "model.json"))
     cluster.start_worker()
@@ -151,10 +151,7 @@ def test_repeated_command_exits_if_the_coordinator_dies_during_its_lease_wait(st
     barrier.release_requests()
     wait_until(lambda: "Model: " in submitter.read_log(), "the model is published")
     submitter.kill()
+    cluster.run_submitter(*OWN_ARGUMENTS, "--outage-timeout-seconds", 3600).wait_for_success()
     cluster.start_coordinator()
-    cluster.get_status()
-
-    repetition = cluster.start_submitter(*OWN_ARGUMENTS, "--outage-timeout-seconds", 3600)
-    time.sleep(2)  # A new coordinator grants no lease for 5 s.
-    cluster.coordinator.kill()
-    repetition.wait_for_success()
+    cluster.run_submitter(*OWN_ARGUMENTS).wait_for_success()
+    assert cluster.get_status()["phase"] == "exported"

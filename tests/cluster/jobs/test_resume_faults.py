@@ -102,6 +102,8 @@ def test_job_is_finished_after_its_output_is_lost(cluster, tmp_path, file_count,
     job_id = cluster.wait_for_status()["job_id"]
     assert any((tmp_path / "out").glob(".workload-*")) == (file_count == LONG_LIST_FILE_COUNT)
     shutil.rmtree(tmp_path / "out")
+    if output_name != "out":
+        arguments += ["--job-id", job_id]
     submitter, _ = cluster.start_job(output_name, arguments, worker_count=0)
     cluster.wait_for_status(
         lambda _: "resuming job" in submitter.read_log() or not submitter.is_running())

@@ -45,6 +45,11 @@ class UnfinishedJob:
     def get_job_directory(self, server_index):
         return next((self.state_directory / f"server-{server_index}").glob("job-*"))
 
+    def get_job_id_arguments(self):
+        """For `submit`: the log's fingerprint has the --output in which the archive was made."""
+        manifest = json.loads((self.directory / "expected" / "model.json").read_text())
+        return ["--job-id", manifest["job_id"]]
+
     def start_train(self, worker_count=2, **options):
         return self._start_train(*upgrade_jobs.make_train_arguments(self.arguments, worker_count),
                                  **options)
@@ -251,6 +256,8 @@ def test_workers_wait_until_submit_converts_the_job(extract_job, start_process, 
                and "repeat its submit command" in status["wait_reason"], "the worker waits")
     drain = run_spotps("drain-server", "--coordinators", address, "server-0", check=False)
     assert drain.returncode == 1 and "repeat its submit command" in drain.stderr
-    run_spotps("submit", "--coordinators", address, *job.arguments, "--output", "out")
+    job_id_arguments = job.get_job_id_arguments() if "custom" in job.arguments else []
+    run_spotps("submit", "--coordinators", address, *job.arguments, "--output", "out",
+               *job_id_arguments)
     worker.wait_for_success()
     job.check_model()

@@ -62,11 +62,13 @@ def restore_conversions(job):
         os.utime(job.state_directory / "input" / name.decode(), ns=(0, int(seconds + nanoseconds)))
 
 
-def test_other_version_of_a_compressed_file_with_the_same_rows_is_accepted(extract_job, tmp_path):
+def test_other_version_of_a_compressed_file_needs_the_job_id(extract_job, tmp_path):
     """The name of a conversion depends on the source's modification time, or URL with its query."""
     job = extract_job("0.1.0", "gzip")
     restore_conversions(job)
     (tmp_path / "input" / "part-0.svm").touch()
+    assert job.start_train().wait_for_exit() == 6
+    job.arguments += job.get_job_id_arguments()
     job.start_train().wait_for_success()
     job.check_model()
 
@@ -78,7 +80,7 @@ def test_compressed_file_with_one_other_label_is_refused(extract_job, tmp_path):
     rows = gzip.decompress(path.read_bytes())
     path.write_bytes(gzip.compress(rows.replace(b"\n0 ", b"\n1 ", 1)))
     train = job.start_train()
-    assert train.wait_for_exit() == 6 and "part-0.svm changed during the job" in train.read_log()
+    assert train.wait_for_exit() == 6 and "the versions of its files" in train.read_log()
 
 
 def test_other_init_model_is_not_given_the_job(extract_job, start_nodes, tmp_path):
@@ -107,12 +109,12 @@ def test_submit_names_a_new_file_that_may_be_a_later_night(extract_job, start_no
     job.check_model()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="release 0.1.0 has not recorded the job's --output")
-def test_submit_ignores_a_new_file(extract_job, start_nodes, tmp_path):
-    command = start_nodes(extract_job("0.1.0", "text"))
+def test_submit_with_the_job_id_ignores_a_new_file(extract_job, start_nodes, tmp_path):
+    job = extract_job("0.1.0", "text")
+    command = start_nodes(job)
     (tmp_path / "input" / "late").write_text("1 99999:1\n")
-    run_spotps(*command, "--output", "out")
+    run_spotps(*command, "--output", "out", *job.get_job_id_arguments())
+    job.check_model()
 
 
 def test_train_refuses_an_added_location(extract_job, tmp_path):
@@ -120,7 +122,7 @@ def test_train_refuses_an_added_location(extract_job, tmp_path):
     (tmp_path / "late").write_text("1 99999:1\n")
     job.arguments += ["--data", tmp_path / "late"]
     train = job.start_train()
-    assert train.wait_for_exit() == 6 and "late selects none" in train.read_log()
+    assert train.wait_for_exit() == 6 and f"such as {tmp_path}/late" in train.read_log()
 
 
 @pytest.mark.parametrize("release", upgrade_jobs.RELEASES)
@@ -129,7 +131,7 @@ def test_other_order_of_the_locations_is_not_given_the_job(extract_job, tmp_path
     paths = [f"{upgrade_jobs.INPUT_DIRECTORY}/{name}"
              for name in sorted(os.listdir(tmp_path / "input"))]
     arguments = job.arguments
-    for locations, expected_status in [(paths[::-1], 6), (paths, 0)]:
+    for locations, expected_status in [(paths[::-1], 6), (paths, 0 if release == "0.1.0" else 6)]:
         job.arguments = ["--data", *locations, *arguments]
         assert job.start_train().wait_for_exit() == expected_status
 
@@ -143,9 +145,11 @@ def test_pattern_is_not_given_a_job_with_an_unsorted_list(extract_job, tmp_path,
     spec_path.write_bytes(spec_path.read_bytes().replace(b"part-0.svm", b"part-z.svm"))
     *names, first_name = sorted(os.listdir(tmp_path / "input"))
     arguments = job.arguments
-    for patterns, expected_status in [(["*"], 6), ([first_name, *names], 0)]:
+    list_arguments = [] if release == "0.1.0" else job.get_job_id_arguments()
+    for patterns, options, expected_status in [(["*"], [], 6),
+                                               ([first_name, *names], list_arguments, 0)]:
         locations = [f"{upgrade_jobs.INPUT_DIRECTORY}/{pattern}" for pattern in patterns]
-        job.arguments = ["--data", *locations, *arguments]
+        job.arguments = ["--data", *locations, *arguments, *options]
         assert job.start_train().wait_for_exit() == expected_status
 
 
@@ -177,7 +181,7 @@ def test_sealed_job_finishes_without_its_input(extract_job, start_nodes, tmp_pat
 def test_job_with_conflicting_conversions_finishes_with_another_output(extract_job, start_nodes,
                                                                        tmp_path):
     job = extract_job("0.3.0", "converted")
-    run_spotps(*start_nodes(job), "--output", "other")
+    run_spotps(*start_nodes(job), "--output", "other", *job.get_job_id_arguments())
     (tmp_path / "other" / "model").rename(tmp_path / "out" / "model")
     job.check_model()
 
@@ -186,7 +190,7 @@ def test_job_with_conflicting_conversions_finishes_with_another_output(extract_j
 @pytest.mark.parametrize("job_name", ["text", "gzip"])
 def test_job_finishes_with_another_output(extract_job, start_nodes, tmp_path, release, job_name):
     job = extract_job(release, job_name)
-    run_spotps(*start_nodes(job), "--output", "other")
+    run_spotps(*start_nodes(job), "--output", "other", *job.get_job_id_arguments())
     (tmp_path / "other" / "model").rename(tmp_path / "out" / "model")
     job.check_model()
 
@@ -196,7 +200,7 @@ def test_job_finishes_with_another_output(extract_job, start_nodes, tmp_path, re
 def test_job_on_conversions_finishes_without_its_long_file_list(extract_job, start_nodes, tmp_path):
     job = extract_job("0.2.0", "long-gzip-list")
     upgrade_jobs.write_long_list_input(tmp_path / "input", upgrade_jobs.encode_gzip_table)
-    run_spotps(*start_nodes(job), "--output", "out")
+    run_spotps(*start_nodes(job), "--output", "out", *job.get_job_id_arguments())
     job.check_model()
 
 
@@ -204,14 +208,15 @@ def test_other_input_is_not_given_a_job_without_its_long_file_list(extract_job, 
                                                                    tmp_path):
     job = extract_job("0.2.0", "long-list")
     upgrade_jobs.write_long_list_input(tmp_path / "input", lambda row: row.replace(b" 7:", b" 8:"))
-    refusal = run_spotps(*start_nodes(job), "--output", "out", check=False)
+    refusal = run_spotps(*start_nodes(job), "--output", "out", *job.get_job_id_arguments(),
+                         check=False)
     assert refusal.returncode == 1 and ".workload-" in refusal.stderr
 
 
 def test_job_finishes_without_its_long_file_list(extract_job, start_nodes, tmp_path):
     job = extract_job("0.2.0", "long-list")
     upgrade_jobs.write_long_list_input(tmp_path / "input")
-    run_spotps(*start_nodes(job), "--output", "out")
+    run_spotps(*start_nodes(job), "--output", "out", *job.get_job_id_arguments())
     job.check_model()
 
 

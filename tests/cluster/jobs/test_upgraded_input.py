@@ -10,7 +10,7 @@ def test_lost_list_of_gzip_files_is_converted_with_the_schema_of_the_job(
     job = extract_job("0.3.0", "long-gzip-list")
     upgrade_jobs.write_long_list_input(tmp_path / "input", upgrade_jobs.encode_gzip_table)
     command = start_nodes(job)
-    submitter = start_spotps(*command, "--output", "out")
+    submitter = start_spotps(*command, "--output", "out", *job.get_job_id_arguments())
     wait_until(lambda: "resuming job" in submitter.read_log() or not submitter.is_running(),
                "the file list is restored")
     start_spotps("worker", *command[1:3], "--threads", 2)  # The first exits without the list.
@@ -20,5 +20,6 @@ def test_lost_list_of_gzip_files_is_converted_with_the_schema_of_the_job(
 
 def test_job_with_a_further_column_finishes_with_another_output(
         extract_job, start_nodes, tmp_path):  # noqa: F811
-    run_spotps(*start_nodes(extract_job("0.3.0", "further-column")), "--output", "other")
+    job = extract_job("0.3.0", "further-column")
+    run_spotps(*start_nodes(job), "--output", "other", *job.get_job_id_arguments())
     assert read_export(tmp_path / "other" / "model") == read_export(tmp_path / "expected")

@@ -4,6 +4,7 @@ import collections
 import json
 import os
 import random
+import re
 import signal
 import threading
 import time
@@ -201,9 +202,9 @@ def test_a_model_is_not_replaced_by_another_job(storage, start_cluster, start_sp
     run_spotps("train", *JOB, "--output", OUTPUT_URL, "--work-directory", tmp_path / "other-job")
     hold.released.set()
     assert submitter.wait_for_exit() == 1
-    assert "with another --output" in submitter.read_log()
+    job_id = re.search(r"with --job-id (\d+) and another --output", submitter.read_log())[1]
     check_bucket_result(storage, tmp_path)
-    run_spotps(*command, tmp_path / "out")
+    run_spotps(*command, tmp_path / "out", "--job-id", job_id)
     check_job_result(tmp_path / "out", CLOCK_COUNT)
 
 
