@@ -28,9 +28,11 @@ FILE_COUNT = 16
 GENERATOR_OPTIONS = ["--seed", "1", "--click-rate", "0.25", "--format", "criteo"]
 DEFAULT_WORKER_COUNT = 8
 DEFAULT_SERVER_COUNT = 3
-# For each model: the sequential reference's options, and the allowed excess over its loss.
+# The labels come from a logistic model, so the deep model is held against logistic regression.
+REFERENCE_MODELS = {"lr": "lr", "fm": "fm", "dcn": "lr"}
 REFERENCE_OPTIONS: dict[str, list[str]] = {"lr": [], "fm": ["--setting", "0.07,4,0.025,3,0.003,0"]}
-MAX_LOSS_EXCESS = {"lr": 0.002, "fm": 0.005}
+# Over the sequential reference's loss.
+MAX_LOSS_EXCESS = {"lr": 0.002, "fm": 0.005, "dcn": 0.005}
 
 
 @dataclass(frozen=True)
@@ -102,7 +104,7 @@ def compute_log_loss(model_directory: Path, held_out_path: Path) -> float:
 
 def check_answer(dataset: Dataset, output_directory: Path, row_count: int, model: str) -> None:
     report = json.loads((output_directory / "report.json").read_text())
-    reference = json.loads(dataset.get_reference_path(model).read_text())
+    reference = json.loads(dataset.get_reference_path(REFERENCE_MODELS[model]).read_text())
     log_loss = compute_log_loss(output_directory / "model", dataset.held_out_path)
     excess = log_loss / reference["loss"] - 1
     print(f"{report['example_count']} examples, {report['parameter_count']} parameters")
@@ -124,15 +126,16 @@ def get_child_cpu_seconds() -> float:
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = make_parser(__doc__, "for 7 GB of cached input and for the job's files",
                          worker_count=DEFAULT_WORKER_COUNT, server_count=DEFAULT_SERVER_COUNT)
-    parser.add_argument("--model", choices=["lr", "fm"], default="lr",
-                        help="checked against sequential training of the same model")
+    parser.add_argument("--model", choices=list(REFERENCE_MODELS), default="lr",
+                        help="checked against its sequential training; dcn against that of lr")
     parser.add_argument("--rows", type=int, default=TRAINING_ROW_COUNT)
     return parser.parse_known_args()
 
 
 def main() -> None:
     arguments, train_arguments = parse_arguments()
-    dataset = prepare_dataset(arguments.directory, arguments.rows, arguments.model)
+    dataset = prepare_dataset(arguments.directory, arguments.rows,
+                              REFERENCE_MODELS[arguments.model])
     core_count = limit_cores()
     with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as run_directory:
         output_directory = Path(run_directory) / "out"

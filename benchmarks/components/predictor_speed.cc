@@ -2,7 +2,9 @@
 
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <chrono>
+#include <numeric>
 
 #include "base/file_system.h"
 #include "spotps/predictor.h"
@@ -30,14 +32,20 @@ Status run_benchmark(const std::string& model_location, const std::string& csv_p
   ASSIGN_OR_RETURN(const std::string text, base::get_posix_file_system().read_file(csv_path));
   const std::vector<Predictor::Row> rows = split_rows(text);
   for (const size_t batch_size : {1, 100, 1, 100, 1, 100}) {
-    const auto start_time = std::chrono::steady_clock::now();
-    size_t row_count = 0;
-    for (; row_count + batch_size <= rows.size(); row_count += batch_size) {
-      RETURN_IF_ERROR(predictor.predict(std::span(rows).subspan(row_count, batch_size)).status());
+    std::vector<double> microseconds;
+    for (size_t row = 0; row + batch_size <= rows.size(); row += batch_size) {
+      const auto start_time = std::chrono::steady_clock::now();
+      RETURN_IF_ERROR(predictor.predict(std::span(rows).subspan(row, batch_size)).status());
+      microseconds.push_back((std::chrono::steady_clock::now() - start_time) /
+                             std::chrono::duration<double, std::micro>(1));
     }
-    const std::chrono::duration<double, std::micro> elapsed =
-        std::chrono::steady_clock::now() - start_time;
-    fmt::print("{} rows per call: {:.2f} us/row\n", batch_size, elapsed.count() / row_count);
+    if (microseconds.empty()) continue;
+    std::ranges::sort(microseconds);
+    const size_t call_count = microseconds.size();
+    fmt::print("{} rows per call: {:.2f} us/row; p50 {:.0f} us, p99 {:.0f} us of {} calls\n",
+               batch_size,
+               std::reduce(microseconds.begin(), microseconds.end()) / (call_count * batch_size),
+               microseconds[call_count / 2], microseconds[call_count * 99 / 100], call_count);
   }
   return {};
 }

@@ -59,6 +59,7 @@ inline py::list decode_names(const std::vector<std::string>& names,
   return texts;
 }
 
+void bind_dcn_model(py::module_& module);
 void bind_examples(py::module_& module);
 void bind_model_files(py::module_& module);
 void bind_predictor(py::module_& module);

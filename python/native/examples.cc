@@ -10,6 +10,7 @@
 #include "models/custom/custom_manifest.h"
 #include "models/custom/examples_builder.h"
 #include "models/custom/field_pooling.h"
+#include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/store/stored_model.h"
 
@@ -56,6 +57,8 @@ class InputReader {
     ASSIGN_OR_RETURN(pb::Manifest manifest,
                      label_type ? make_manifest(*label_type)
                                 : models::make_manifest_with_detected_labels(make_manifest));
+    RETURN_IF_ERROR(models::get_model(model.model_settings().kind())
+                        .check_input(model.model_settings(), manifest));
     ASSIGN_OR_RETURN(uint32_t field_count, models::get_field_count(manifest));
     field_count = std::max(field_count, model.model_settings().field_count());
     return std::make_unique<InputReader>(std::move(manifest), field_count);

@@ -257,6 +257,7 @@ PYBIND11_MODULE(_native, module) {
   bind_predictor(module);
   bind_worker(module);
   bind_model_files(module);
+  bind_dcn_model(module);
 }
 
 }  // namespace spotps

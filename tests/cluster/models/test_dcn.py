@@ -1,13 +1,14 @@
 """`--model dcn` from files to predictions, with a small network."""
 
 import json
+import pickle
 import signal
 
 import numpy as np
 import pytest
 
 import spotps
-from harness import read_export, run_spotps
+from harness import FIXTURE_DIRECTORY, read_export, run_spotps
 from model_files import load_records
 from paced_job import FULL_SPEED, WORKER_COUNT, PacedJob
 from planted_clicks import FinishedJob, compute_log_loss, compute_sigmoid, write_csv
@@ -53,6 +54,24 @@ def test_every_scorer_agrees_on_a_model_near_the_planted_one(tmp_path):
     assert predictor.predict(rows) == pytest.approx(predictions, abs=1e-6)
     assert predictor.predict(rows[:1]) == pytest.approx(predictions[:1], abs=1e-6)
     assert list(read_export(job.model_directory, float)) == ["embeddings", "dense"]
+
+
+@pytest.mark.parametrize("cross_layer_count", [0, 2])
+def test_pytorch_module_has_the_same_predictions(tmp_path, cross_layer_count):
+    spotps_torch = pytest.importorskip("spotps.torch")
+    clicks = Clicks(tmp_path, 2000)
+    arguments = clicks.arguments
+    arguments[arguments.index("--cross-layers") + 1] = cross_layer_count
+    job = FinishedJob(tmp_path / "out", *arguments)
+    # With unknown keys, and prices beyond the trained ones.
+    path = write_csv(tmp_path / "new.csv", clicks.held_out | {
+        "user": clicks.held_out["user"] + 2, "price": clicks.held_out["price"] * 10})
+    network = pickle.loads(pickle.dumps(spotps_torch.load_network(job.model_directory)))
+    predictions = [network(examples).detach().numpy() for examples
+                   in spotps.read_examples(path, spotps.load_model(job.model_directory))]
+    assert np.concatenate(predictions) == pytest.approx(job.predict_rows(path), abs=1e-6)
+    with pytest.raises(ValueError, match="the model is of type lr; expected dcn"):
+        spotps_torch.load_network(FIXTURE_DIRECTORY / "models-v1" / "criteo-lr" / "model")
 
 
 def test_replicas_match_and_every_row_counts_through_revocations(start_train, tmp_path):

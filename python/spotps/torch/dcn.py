@@ -1,0 +1,89 @@
+"""A model of `--model dcn` as an ordinary PyTorch module."""
+
+from __future__ import annotations
+
+import os
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from spotps import _native
+from spotps.examples import Examples
+from spotps.model import Model
+
+
+def make_linear(input_count: int, weights: NDArray[Any], biases: NDArray[Any]) -> torch.nn.Linear:
+    layer = torch.nn.Linear(input_count, len(weights) // input_count, bias=len(biases) > 0,
+                            device="meta")
+    layer.weight = torch.nn.Parameter(torch.from_numpy(weights).view(-1, input_count))
+    if len(biases) > 0:
+        layer.bias = torch.nn.Parameter(torch.from_numpy(biases))
+    return layer
+
+
+class DcnLayers(torch.nn.Module):
+    """Maps the fields' concatenated embeddings, [rows, width], to the logits, [rows]."""
+
+    def __init__(self, layers: list[torch.nn.Linear], cross_layer_count: int,
+                 logit_offset: float) -> None:
+        super().__init__()
+        self.cross_layers = torch.nn.ModuleList(
+            torch.nn.Sequential(*layers[2 * index:2 * index + 2])
+            for index in range(cross_layer_count))
+        modules = [module for layer in layers[2 * cross_layer_count:]
+                   for module in (layer, torch.nn.ReLU())]
+        self.mlp = torch.nn.Sequential(*modules[:-1])
+        self.logit_offset = logit_offset
+
+    def forward(self, inputs: torch.Tensor) -> torch.Tensor:
+        states = inputs
+        for layer in self.cross_layers:
+            states = inputs * layer(states) + states
+        logits: torch.Tensor = self.mlp(states).squeeze(1) + self.logit_offset
+        return logits
+
+
+class DcnNetwork(torch.nn.Module):
+    """Maps Examples to click probabilities. It has a copy of the model's weights.
+
+    embeddings[i] is the row of keys[i]. Any other key has an embedding of zeros.
+    """
+
+    def __init__(self, model: Model) -> None:
+        super().__init__()
+        self._serialized_settings, layers = _native.read_dcn_layers(model._stored_model)
+        settings = model.metadata["model_settings"]["dcn"]
+        self.field_count: int = sum(settings["field_group_sizes"])
+        self.keys = model["embeddings"].keys
+        self.embeddings = torch.nn.Parameter(torch.tensor(model["embeddings"].values))
+        self.layers = DcnLayers([make_linear(*layer) for layer in layers],
+                                settings["cross_layer_count"], settings["logit_offset"])
+
+    def forward(self, examples: Examples) -> torch.Tensor:
+        return torch.sigmoid(self.layers(self.embed_examples(examples)))
+
+    def embed_examples(self, examples: Examples) -> torch.Tensor:
+        """Returns the input of self.layers."""
+        fields, values = _native.map_dcn_features(self._serialized_settings,
+                                                  examples._native_examples)
+        indexes = np.searchsorted(self.keys, examples.keys)
+        is_known = indexes < len(self.keys)
+        is_known[is_known] = self.keys[indexes[is_known]] == examples.keys[is_known]
+        rows = np.repeat(np.arange(len(examples)), np.diff(examples.offsets))
+        known_indexes, known_values, sum_indexes = (
+            torch.from_numpy(array[is_known]).to(self.embeddings.device)
+            for array in (indexes, values, rows * self.field_count + fields))
+        terms = self.embeddings[known_indexes] * known_values[:, None].to(self.embeddings.dtype)
+        dimension = self.embeddings.shape[1]
+        sums = self.embeddings.new_zeros(len(examples) * self.field_count, dimension)
+        return sums.index_add(0, sum_indexes, terms).view(-1, self.field_count * dimension)
+
+
+def load_network(model: Model | str | os.PathLike[str]) -> DcnNetwork:
+    """Returns a module that gives a dcn model's predictions for read_examples(data, model).
+
+    model may be a location. Raises ValueError for another type of model.
+    """
+    return DcnNetwork(model if isinstance(model, Model) else Model(model)).eval()
