@@ -9,6 +9,7 @@
 
 #include "client/runtime/worker_runtime.h"
 #include "client/update_batch.h"
+#include "models/workload.h"
 #include "table/part_format.h"
 
 namespace spotps::models {
@@ -107,7 +108,8 @@ Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) co
       std::byte* const row = rows.data() + row_index * layout.row_bytes;
       protocol::convert_row_for_next_run(previous_layout, &records[offset + table::kKeyBytes],
                                          layout, row);
-      if (std::ranges::binary_search(spec_.init_reset_keys(), keys[row_index])) {
+      if (table == kModelTable &&
+          std::ranges::binary_search(spec_.init_reset_keys(), keys[row_index])) {
         std::memset(row, 0, layout.row_bytes);
       }
       if (spec_.init_accumulator_scale() > 0) {

@@ -110,6 +110,12 @@ ModelSubset::ModelSubset(const KeySet& keys, const pb::ModelSettings& settings)
       values_(base::allocate_for_random_access((key_count_ + 1) * value_bytes_)) {
   std::memset(values_.data(), 0, (key_count_ + 1) * value_bytes_);
   if (models::get_model(settings.kind()).uses_fields()) keys_ = keys.list_keys();
+  pb::ValueRanges ranges = settings.value_ranges();
+  for (pb::ValueRange& range : *ranges.mutable_listed()) {
+    const uint64_t key = range.key();
+    range.set_key(keys.find_indexes({&key, 1}).front());
+  }
+  value_ranges_ = models::ValueRanges(ranges);
 }
 
 void ModelSubset::set_dense_rows(std::span<const float> dense_rows) {
@@ -152,14 +158,26 @@ void ModelSubset::predict_batch(const data::ExampleBatch& batch,
     keys.reserve(batch.keys.size());
     for (const uint64_t index : batch.keys) keys.push_back(keys_[std::min(index, key_count_ - 1)]);
   }
-  data::ExampleBatch keyed_batch = batch;
+  std::vector<float> feature_values;
+  data::ExampleBatch keyed_batch = value_ranges_.clamp_batch(batch, feature_values);
   keyed_batch.keys = keys;
   scorer_->predict(keyed_batch, batch.keys, gather_values, predictions);
 }
 
 Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
                                        ModelVersion version, const KeySet& keys) {
-  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(job.spec().workload()));
+  ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(job.spec().workload()));
+  if (version == ModelVersion::kInitial) {
+    if (!job.spec().init_reset_keys().empty()) {
+      return Status(ErrorCode::kAborted, "the load has reset some of its rows");
+    }
+    pb::ValueRanges& ranges = *workload.mutable_model()->mutable_value_ranges();
+    ranges.Clear();  // A model without a location has format 1.
+    if (const std::string& location = job.spec().init_model_location(); !location.empty()) {
+      ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(location));
+      ranges = metadata.model_settings().value_ranges();
+    }
+  }
   ModelSubset subset(keys, workload.model());
   DenseRows dense_rows(workload.model(), job.spec());
   RETURN_IF_ERROR(dense_rows.fetch_values(options, job, version));

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "models/scorer.h"
-#include "models/workload.pb.h"
+#include "models/value_ranges.h"
 #include "submit/key_set.h"
 #include "submit/run_job.h"
 
@@ -31,7 +31,8 @@ class ModelSubset {
   uint64_t intercept_index_;
   size_t value_bytes_;  // For each key.
   base::AlignedBuffer values_;
-  std::vector<uint64_t> keys_;  // By index. Empty unless the scorer needs them.
+  models::ValueRanges value_ranges_;  // By index.
+  std::vector<uint64_t> keys_;        // By index. Empty unless the scorer needs them.
   std::unique_ptr<const models::Scorer> scorer_;
 };
 

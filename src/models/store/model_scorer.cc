@@ -26,6 +26,7 @@ std::vector<float> read_dense_rows(const StoredModel& model) {
 
 ModelScorer::ModelScorer(const StoredModel& model)
     : settings_(model.get_metadata().model_settings()),
+      value_ranges_(settings_.value_ranges()),
       index_(model, kModelTable),
       scorer_(get_model(settings_.kind()).make_scorer(settings_, read_dense_rows(model))) {}
 
@@ -41,7 +42,8 @@ bool ModelScorer::uses_fields() const {
 
 void ModelScorer::predict_batch(const data::ExampleBatch& batch,
                                 std::vector<float>& predictions) const {
-  scorer_->predict(batch, batch.keys, *this, predictions);
+  std::vector<float> values;
+  scorer_->predict(value_ranges_.clamp_batch(batch, values), batch.keys, *this, predictions);
 }
 
 Status ModelScorer::write_predictions(const pb::Manifest& manifest, TextSink sink) const {

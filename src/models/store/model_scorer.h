@@ -7,6 +7,7 @@
 #include "models/scorer.h"
 #include "models/store/table_index.h"
 #include "models/store/tsv_export.h"
+#include "models/value_ranges.h"
 
 namespace spotps::models {
 
@@ -39,6 +40,7 @@ class ModelScorer {
 
  private:
   pb::ModelSettings settings_;
+  ValueRanges value_ranges_;
   TableIndex index_;
   std::unique_ptr<const Scorer> scorer_;
 };

@@ -55,6 +55,7 @@ UnitMetrics EncodedRun::make_metrics(double loss_sum) const {
 
 RunCollector::RunCollector(const pb::JobSpec& spec, const pb::Workload& workload)
     : training_(workload.training()),
+      value_ranges_(workload.model().value_ranges()),
       is_predictive_(get_model(workload.model().kind()).is_predictive()),
       read_formats_{make_read_format(spec.tables(kModelTable), protocol::Operation::kReadState),
                     make_read_format(spec.tables(kModelTable), protocol::Operation::kReadValues)},
@@ -68,8 +69,10 @@ void RunCollector::start_examples(EncodedRun& run, size_t expected_feature_count
 void RunCollector::append_batch(const data::ExampleBatch& batch, EncodedRun& run) {
   const size_t first_offset = run.get_feature_count();
   run.append_rows(batch);
-  // Values of 1 are normalized too, even in a run that has no others.
-  if (is_predictive_ && training_.value_scale() != 1) run.values.resize(run.get_feature_count(), 1);
+  // Values of 1 are clamped and normalized too, even in a run that has no others.
+  if (is_predictive_ && (training_.value_scale() != 1 || !value_ranges_.keeps_ones())) {
+    run.values.resize(run.get_feature_count(), 1);
+  }
   indexer_.add_rows(batch.keys, batch.row_offsets.first(batch.get_row_count()), run);
   if (!is_predictive_) return;
   // Singletons share one scale.
@@ -103,8 +106,13 @@ Status RunCollector::finish_examples(EncodedRun& run) {
   intercept_index = run.keys.size();
   run.keys.push_back(kInterceptKey);
   run.occurrence_counts.push_back(run.get_row_count());
-  normalize_examples(training_, run, run.key_scales);
-  for (float& value : run.singletons.values) value /= training_.value_scale();
+  limit_row_weights(training_.weight_limits(), run);
+  normalize_examples(training_, value_ranges_, run, run.key_scales);
+  for (size_t index = 0; index < run.singletons.values.size(); ++index) {
+    const uint64_t key = protocol::restore_key(indexer_.get_lists()[kSingletonList].hashes[index]);
+    float& value = run.singletons.values[index];
+    value = value_ranges_.find_range(key).clamp_value(value) / training_.value_scale();
+  }
   return {};
 }
 

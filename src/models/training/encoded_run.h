@@ -6,6 +6,7 @@
 #include "client/key_slices.h"
 #include "models/training/run_indexer.h"
 #include "models/training/unit_examples.h"
+#include "models/value_ranges.h"
 #include "protocol/job.pb.h"
 #include "spotps/unit.h"
 
@@ -41,6 +42,7 @@ class RunCollector {
 
  private:
   pb::TrainingSettings training_;
+  ValueRanges value_ranges_;
   bool is_predictive_;
   std::array<client::BlockFormat, 2> read_formats_;
   RunIndexer indexer_;

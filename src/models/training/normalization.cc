@@ -9,8 +9,18 @@ namespace {
 // The square of a weighted gradient must stay finite, even when many are added.
 constexpr float kMaxRowWeight = 1e12F;
 
-// A few small values say little about the others, so their count limits how far they are scaled up,
-// unless the job's sample has only small values of the key too.
+// Smaller differences in magnitude often carry information, as in TF-IDF.
+constexpr double kMaxScaleRatio = 3;
+// Accumulators are stored in float32, in the squared units of the raw values.
+constexpr double kMinKeyScale = 1e-17;
+
+struct KeyValues {
+  ValueRange range;
+  uint32_t count = 0;  // Of the clamped values that are not 0.
+  double square_sum = 0;
+};
+
+// A few small values say little about the others, so their count limits how far they are scaled up.
 double get_min_key_scale(const pb::TrainingSettings& training, uint64_t key, double count) {
   const auto& keys = training.small_value_keys();
   const auto entry = std::lower_bound(keys.begin(), keys.end(), key);
@@ -21,27 +31,18 @@ double get_min_key_scale(const pb::TrainingSettings& training, uint64_t key, dou
 }
 
 // A key's scale is the input's, unless the root mean square of its nonzero values is far from that.
-void compute_key_scales(const pb::TrainingSettings& training, const UnitExamples& examples,
-                        std::vector<float>& key_scales) {
-  struct Moments {
-    double square_sum = 0;
-    double count = 0;
-  };
-  std::vector<Moments> moments(examples.keys.size());
-  examples.visit_features([&](size_t offset, size_t key_index) {
-    const double value = examples.values[offset];
-    Moments& key_moments = moments[key_index];
-    key_moments.square_sum += value * value;
-    key_moments.count += value != 0;
-  });
-  for (size_t index = 0; index < moments.size(); ++index) {
-    const double count = std::max(moments[index].count, 1.0);
-    const double magnitude = std::sqrt(moments[index].square_sum / count);
-    const double min_scale = get_min_key_scale(training, examples.keys[index], count);
-    key_scales.push_back(std::clamp<double>(training.value_scale(), magnitude / kMaxScaleRatio,
-                                            std::max(magnitude * kMaxScaleRatio, min_scale)));
+// A listed key has the same one in every run.
+float compute_key_scale(const pb::TrainingSettings& training, uint64_t key,
+                        const KeyValues& values) {
+  double magnitude = values.range.magnitude;
+  double min_scale = kMinKeyScale;
+  if (magnitude == 0) {
+    const double count = std::max(values.count, 1U);
+    magnitude = std::sqrt(values.square_sum / count);
+    min_scale = get_min_key_scale(training, key, count);
   }
-  key_scales.back() = 1;  // The intercept.
+  return std::clamp<double>(training.value_scale(), magnitude / kMaxScaleRatio,
+                            std::max(magnitude * kMaxScaleRatio, min_scale));
 }
 
 }  // namespace
@@ -50,8 +51,16 @@ float get_max_value_of_input_scale(const pb::TrainingSettings& training) {
   return static_cast<float>(kMaxScaleRatio * training.value_scale());
 }
 
-void normalize_examples(const pb::TrainingSettings& training, UnitExamples& examples,
-                        std::vector<float>& key_scales) {
+void limit_row_weights(const pb::WeightLimits& limits, UnitExamples& examples) {
+  const float min_limit = std::min(limits.low_label_limit(), limits.high_label_limit());
+  if (min_limit > 0 && min_limit < 1) examples.weights.resize(examples.get_row_count(), 1);
+  for (size_t row = 0; row < examples.weights.size(); ++row) {
+    examples.weights[row] = limit_row_weight(limits, examples.labels[row], examples.weights[row]);
+  }
+}
+
+void normalize_examples(const pb::TrainingSettings& training, const ValueRanges& ranges,
+                        UnitExamples& examples, std::vector<float>& key_scales) {
   for (float& label : examples.labels) label /= static_cast<float>(training.label_stddev());
   if (examples.weights.empty() && training.weight_scale() != 1) {
     examples.weights.assign(examples.get_row_count(), 1);
@@ -60,8 +69,22 @@ void normalize_examples(const pb::TrainingSettings& training, UnitExamples& exam
     weight = std::min(weight / training.weight_scale(), kMaxRowWeight);
   }
   key_scales.clear();
+  if (!ranges.keeps_ones()) examples.values.resize(examples.get_feature_count(), 1);
   if (examples.values.empty()) return;
-  compute_key_scales(training, examples, key_scales);
+  std::vector<KeyValues> key_values;
+  key_values.reserve(examples.keys.size());
+  for (const uint64_t key : examples.keys) key_values.push_back({ranges.find_range(key)});
+  examples.visit_features([&](size_t offset, size_t key_index) {
+    KeyValues& values = key_values[key_index];
+    const double value = examples.values[offset] =
+        values.range.clamp_value(examples.values[offset]);
+    values.square_sum += value * value;
+    values.count += value != 0;
+  });
+  for (size_t index = 0; index < key_values.size(); ++index) {
+    key_scales.push_back(compute_key_scale(training, examples.keys[index], key_values[index]));
+  }
+  key_scales.back() = 1;  // The intercept.
   examples.visit_features(
       [&](size_t offset, size_t key_index) { examples.values[offset] /= key_scales[key_index]; });
 }

@@ -209,7 +209,7 @@ struct BlockCodec {
         // The next pass must not scale them again, even if every gradient was 0.
         const float factor_square_sum =
             limit_square_sum(states[1].squared_gradient_sum * scale * scale, accumulator) +
-            (is_unscaled ? 1e-30F : 0);
+            (is_unscaled ? 1e-37F : 0);
         max_bits = std::max(max_bits, get_magnitude_bits(factor_square_sum));
         writer.skip_vector<Level>(factor_count);
         writer.write_number<Bfloat16>(factor_square_sum);

@@ -95,7 +95,8 @@ double estimate_label_ratio(std::span<const float> labels, std::span<const doubl
 
 Result<InitialRows> read_initial_rows(const std::string& location, const pb::Workload& workload,
                                       std::span<const uint64_t> keys,
-                                      std::span<const float> key_scales) {
+                                      std::span<const float> key_scales,
+                                      std::span<const uint64_t> reset_keys) {
   ASSIGN_OR_RETURN(const models::ModelFiles files, models::find_model_files(location));
   RETURN_IF_ERROR(models::check_predictive(files.metadata));
   const pb::ModelTable& table = files.metadata.tables(0);
@@ -109,6 +110,7 @@ Result<InitialRows> read_initial_rows(const std::string& location, const pb::Wor
   }
   absl::flat_hash_map<uint64_t, uint32_t> key_indexes;
   for (uint32_t index = 0; index < keys.size(); ++index) key_indexes.emplace(keys[index], index);
+  for (const uint64_t key : reset_keys) key_indexes.erase(key);
   const size_t record_bytes = table::get_record_bytes(protocol::make_row_layout(spec));
   InitialRows rows;
   for (const pb::ModelPart& part : table.parts()) {

@@ -11,7 +11,8 @@ namespace spotps::submit {
 // is the result of normalize_examples. Reads the whole model, one part at a time.
 Result<InitialRows> read_initial_rows(const std::string& location, const pb::Workload& workload,
                                       std::span<const uint64_t> keys,
-                                      std::span<const float> key_scales);
+                                      std::span<const float> key_scales,
+                                      std::span<const uint64_t> reset_keys);
 
 // If the sample's labels follow the predictions of its initial rows on a far smaller scale,
 // rescales those rows to it. Returns the multiplier of their predictions, or else 1.

@@ -9,6 +9,7 @@
 #include "data/parallel_scan.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
+#include "models/store/stored_model.h"
 #include "models/training/normalization.h"
 #include "submit/job_errors.h"
 #include "submit/planning/feature_coupling.h"
@@ -16,7 +17,7 @@
 #include "submit/planning/plan_delay.h"
 #include "submit/planning/plan_table.h"
 #include "submit/planning/plan_units.h"
-#include "submit/planning/small_values.h"
+#include "submit/planning/plan_value_ranges.h"
 
 namespace spotps::submit {
 namespace {
@@ -71,12 +72,54 @@ Result<pb::Manifest> open_validation_input(const JobOptions& options, const pb::
                                      scratch_directory + "/validation");
 }
 
+Status plan_value_ranges(const JobOptions& options, const SampledRows& sample,
+                         pb::Workload& workload, pb::JobSpec& spec) {
+  pb::ValueRanges& ranges = *workload.mutable_model()->mutable_value_ranges();
+  ranges = measure_value_ranges(sample);
+  if (!options.initial_model || options.initial_model->location.empty()) return {};
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
+                   models::read_model_metadata(options.initial_model->location));
+  const std::vector<uint64_t> keys =
+      merge_value_ranges(metadata.model_settings().value_ranges(), ranges);
+  if (!keys.empty()) {
+    spdlog::warn(
+        "{} real features have another order of magnitude than in --init-model, and are trained "
+        "anew; the first has the key {}",
+        keys.size(), keys.front());
+  }
+  spec.mutable_init_reset_keys()->Assign(keys.begin(), keys.end());
+  return {};
+}
+
+pb::WeightLimits limit_input_weights(const JobOptions& options, const pb::Workload& workload,
+                                     SampledRows& sample) {
+  const pb::WeightLimits limits = plan_weight_limits(
+      sample, workload.manifest().estimated_row_count(), options.optimizer != "sgd");
+  models::UnitExamples& examples = sample.examples;
+  size_t limited_count = 0;
+  for (size_t row = 0; row < sample.input_row_count && !examples.weights.empty(); ++row) {
+    const float weight =
+        models::limit_row_weight(limits, examples.labels[row], examples.weights[row]);
+    limited_count += std::exchange(examples.weights[row], weight) != weight;
+  }
+  if (limited_count > 0) {
+    spdlog::warn(
+        "{} of {} sampled rows would dominate the training; row weights are limited to {:.3g}, or "
+        "to {:.3g} for labels above {:.3g}",
+        limited_count, sample.input_row_count, limits.low_label_limit(), limits.high_label_limit(),
+        limits.label_threshold());
+  }
+  return limits;
+}
+
 // Epochs that suit an empty model would overfit a trained one to the job's rows. The job's load
 // reports an unreadable model.
 void add_initial_rows(const InitialModel& model, const pb::Workload& workload,
-                      std::span<const float> key_scales, SampledRows& sample) {
-  Result<InitialRows> rows =
-      read_initial_rows(model.location, workload, sample.examples.keys, key_scales);
+                      std::span<const float> key_scales, const pb::JobSpec& spec,
+                      SampledRows& sample) {
+  Result<InitialRows> rows = read_initial_rows(
+      model.location, workload, sample.examples.keys, key_scales,
+      {spec.init_reset_keys().data(), static_cast<size_t>(spec.init_reset_keys_size())});
   if (rows.ok()) {
     sample.initial_rows = *std::move(rows);
   } else {
@@ -134,7 +177,10 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
     }
   }
   ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
+  RETURN_IF_ERROR(plan_value_ranges(options, sample, workload, spec));
+  const pb::WeightLimits weight_limits = limit_input_weights(options, workload, sample);
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
+  *workload.mutable_training()->mutable_weight_limits() = weight_limits;
   std::vector<float> weights = limit_weight_shares(sample);
   if (options.optimizer == "sgd") {
     // No accumulator shortens the step of a heavy row, so the scale and the search must count it.
@@ -146,16 +192,17 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
     }
   }
   sample.examples.weights = std::move(weights);
-  plan_small_values(options, sample, workload);
   std::vector<float> key_scales;
-  models::normalize_examples(workload.training(), sample.examples, key_scales);
+  models::normalize_examples(workload.training(),
+                             models::ValueRanges(workload.model().value_ranges()), sample.examples,
+                             key_scales);
   choose_weight_scale(options, sample, workload);
   const bool has_one_epoch = options.epoch_count
                                  ? options.epoch_count == 1
                                  : workload.manifest().label_type() != pb::LABEL_REAL;
   JobOptions search_options = options;
   if (options.initial_model && workload.manifest().label_type() == pb::LABEL_REAL) {
-    add_initial_rows(*options.initial_model, workload, key_scales, sample);
+    add_initial_rows(*options.initial_model, workload, key_scales, spec, sample);
     if (const float scale = shrink_initial_rows(workload.model().factor_count(), sample);
         scale < 1) {
       spdlog::info("the ratings are {:.3g} times those of --init-model, which is rescaled", scale);

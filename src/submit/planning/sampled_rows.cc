@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cfloat>
 #include <cmath>
 #include <numeric>
 
@@ -9,6 +10,7 @@
 #include "base/heap_prefault.h"
 #include "data/input_segments.h"
 #include "models/input_sample.h"
+#include "models/training/normalization.h"
 
 namespace spotps::submit {
 namespace {
@@ -69,9 +71,10 @@ float measure_value_scale(const SampledRows& sample) {
   return std::isnormal(scale * scale) ? scale : 1;
 }
 
-// Returns row_weights, capped at the geometric mean of their highest fifth, separately for
-// the labels on each side of their mean. A quantile would jump between similar inputs.
-std::vector<float> cap_weights(std::span<const float> labels, std::span<const float> row_weights) {
+// Returns the geometric mean of the highest fifth of row_weights, separately for the labels on each
+// side of their mean. A quantile would jump between similar inputs.
+pb::WeightLimits measure_typical_weights(std::span<const float> labels,
+                                         std::span<const float> row_weights) {
   constexpr size_t kCappedDivisor = 5;
   double label_sum = 0;
   double label_count = 0;
@@ -80,7 +83,7 @@ std::vector<float> cap_weights(std::span<const float> labels, std::span<const fl
     label_sum += labels[row];
     ++label_count;
   }
-  const double mean_label = label_sum / std::max(label_count, 1.0);
+  const auto mean_label = static_cast<float>(label_sum / std::max(label_count, 1.0));
   std::array<std::vector<float>, 2> side_weights;
   for (size_t row = 0; row < labels.size(); ++row) {
     const float weight = row_weights[row];
@@ -97,22 +100,30 @@ std::vector<float> cap_weights(std::span<const float> labels, std::span<const fl
         [&](double sum, double weight) { return sum + std::log(weight / *quantile); });
     max_weights[side] = *quantile * std::exp(log_sum / (weights.end() - quantile));
   }
+  pb::WeightLimits limits;
+  limits.set_label_threshold(mean_label);
+  limits.set_low_label_limit(max_weights[0]);
+  limits.set_high_label_limit(max_weights[max_weights[1] > 0]);
+  return limits;
+}
+
+std::vector<float> cap_weights(std::span<const float> labels, std::span<const float> row_weights) {
+  const pb::WeightLimits limits = measure_typical_weights(labels, row_weights);
   std::vector<float> capped_weights(labels.size());
   for (size_t row = 0; row < capped_weights.size(); ++row) {
-    capped_weights[row] = std::min(row_weights[row], max_weights[labels[row] > mean_label]);
+    capped_weights[row] = models::limit_row_weight(limits, labels[row], row_weights[row]);
   }
   return capped_weights;
 }
 
-// Returns the highest limit that leaves no row over 1/256 of the sum of the limited weights.
-double find_weight_limit(std::vector<float> weights) {
-  constexpr size_t kShareDivisor = 256;
-  if (weights.size() < kShareDivisor) return 0;
-  std::ranges::partial_sort(weights, weights.begin() + kShareDivisor, std::greater());
-  double unlimited_sum = std::accumulate(weights.begin() + kShareDivisor, weights.end(), 0.0);
+// Returns the highest limit that leaves no term over 1 / divisor of the sum of the limited terms.
+double find_share_limit(std::vector<double> terms, size_t divisor) {
+  if (terms.size() < divisor) return 0;
+  std::ranges::partial_sort(terms, terms.begin() + divisor, std::greater());
+  double unlimited_sum = std::accumulate(terms.begin() + divisor, terms.end(), 0.0);
   double limit = HUGE_VAL;
-  for (size_t count = 1; count <= kShareDivisor; ++count) {
-    unlimited_sum += weights[kShareDivisor - count];
+  for (size_t count = 1; count <= divisor; ++count) {
+    unlimited_sum += terms[divisor - count];
     limit = std::min(limit, unlimited_sum / static_cast<double>(count));
   }
   return limit;
@@ -242,6 +253,35 @@ void merge_singleton_keys(SampledRows& sample) {
   sample.merged_key_count = kMergedKeyCount;
 }
 
+pb::WeightLimits plan_weight_limits(const SampledRows& sample, uint64_t row_count,
+                                    bool has_accumulators) {
+  constexpr size_t kShareDivisor = 16;
+  constexpr double kMinRatio = 16;
+  const auto labels = std::span(sample.examples.labels).first(sample.input_row_count);
+  std::vector<float> weights = sample.examples.weights;
+  weights.resize(labels.size(), 1);
+  pb::WeightLimits limits = measure_typical_weights(labels, weights);
+  std::vector<double> squares;  // Of each weight over the typical one.
+  for (size_t row = 0; row < labels.size(); ++row) {
+    if (weights[row] == 0) continue;
+    const double typical_weight = models::limit_row_weight(limits, labels[row], HUGE_VALF);
+    squares.push_back(std::pow(weights[row] / typical_weight, 2));
+  }
+  const double max_square = find_share_limit(squares, kShareDivisor);
+  double ratio = std::sqrt(max_square * std::max(row_count / (labels.size() + 1.0), 1.0));
+  if (!has_accumulators && max_square > 0) {
+    // A step then grows with the weight. Heavier rows have at most 1/16 of the total weight.
+    const double square_sum = kShareDivisor * max_square;
+    double sum = 0;
+    for (const double square : squares) sum += std::sqrt(std::min(square, max_square));
+    ratio = std::min(ratio, kShareDivisor * square_sum / sum);
+  }
+  ratio = std::max(ratio, kMinRatio);
+  limits.set_low_label_limit(std::min<double>(ratio * limits.low_label_limit(), FLT_MAX));
+  limits.set_high_label_limit(std::min<double>(ratio * limits.high_label_limit(), FLT_MAX));
+  return limits;
+}
+
 std::vector<float> limit_weight_shares(const SampledRows& sample) {
   std::vector<float> weights = sample.examples.weights;
   if (weights.empty()) return weights;
@@ -249,7 +289,7 @@ std::vector<float> limit_weight_shares(const SampledRows& sample) {
     const auto labels = std::span(sample.examples.labels).subspan(begin, end - begin);
     const auto row_weights = std::span(weights).subspan(begin, end - begin);
     const std::vector<float> capped_weights = cap_weights(labels, row_weights);
-    const double max_weight = find_weight_limit({row_weights.begin(), row_weights.end()});
+    const double max_weight = find_share_limit({row_weights.begin(), row_weights.end()}, 256);
     for (size_t row = 0; row < labels.size(); ++row) {
       row_weights[row] = std::clamp<double>(max_weight, capped_weights[row], row_weights[row]);
     }

@@ -42,6 +42,11 @@ bool is_grouped_by_label(const SampledRows& sample);
 // keys. That shrinks a model of the sample about threefold. Requires the intercept.
 void merge_singleton_keys(SampledRows& sample);
 
+// Returns limits with which no row has over 1/16 of the squared weights of all row_count rows.
+// Each weight counts relative to the typical one of its label, and 16 times that is always allowed.
+pb::WeightLimits plan_weight_limits(const SampledRows& sample, uint64_t row_count,
+                                    bool has_accumulators);
+
 // Returns the sample's row weights, lowered so that no few rows decide its mean label or the
 // search.
 std::vector<float> limit_weight_shares(const SampledRows& sample);

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from planted_clicks import FinishedJob, draw_clicks, write_csv
+from planted_clicks import FinishedJob, compute_log_loss, draw_clicks, write_csv
 
 
 def write_real_column(path, row_count, seed, scale):
@@ -13,12 +13,7 @@ def write_real_column(path, row_count, seed, scale):
 
 
 @pytest.mark.parametrize("model", ["lr", "fm"])
-@pytest.mark.parametrize("scales", [
-    (1e-8, 1e-6, 1e6, 1e18),
-    (1e-12,),
-    pytest.param((1e-16,), marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/small-values-are-not-learnt.md"))])
-def test_scaling_a_real_column_does_not_change_the_loss(tmp_path, model, scales):
+def test_scaling_a_real_column_does_not_change_the_loss(tmp_path, model):
     def compute_loss(scale):
         return FinishedJob(
             tmp_path / f"out-{scale}", "--model", model, "--real-columns", "x",
@@ -27,7 +22,7 @@ def test_scaling_a_real_column_does_not_change_the_loss(tmp_path, model, scales)
         ).read_report()["validation_log_loss"]
 
     expected = compute_loss(1)
-    for scale in scales:
+    for scale in (1e-16, 1e-12, 1e-8, 1e-6, 1e6, 1e18):
         assert compute_loss(scale) == pytest.approx(expected, rel=0.005), scale
 
 
@@ -66,19 +61,23 @@ def test_rows_that_repeat_a_feature_do_not_ruin_the_factors(tmp_path, repeat_cou
     assert compute_loss("repeated", lines) < 1.01 * expected
 
 
-def assert_later_values_are_ignored(directory, columns):
+def assert_later_values_are_clamped(directory, columns, max_loss_ratio=1.005):
+    """A later x of 1 counts as the largest trained value, and hardly raises the loss."""
     real_columns = [name for name, values in columns.items() if values.dtype.kind == "f"]
     job = FinishedJob(directory / "out", "--real-columns", ",".join(real_columns),
                       "--data", write_csv(directory / "train.csv", columns))
-    expected, actual = (
-        job.predict_rows(write_csv(directory / "later.csv", columns | {"x": np.full(100, value)}))
-        for value in (0, 1))
-    assert np.abs(actual - expected).max() < 0.01
+    at_zero, at_maximum, at_one = (
+        job.predict_rows(write_csv(directory / "later.csv",
+                                   columns | {"x": np.full(10_000, value)}))
+        for value in (0, columns["x"].max(), 1))
+    assert np.array_equal(at_one, at_maximum)
+    labels = columns["label"][:10_000]
+    assert compute_log_loss(at_one, labels) < max_loss_ratio * compute_log_loss(at_zero, labels)
 
 
 @pytest.mark.parametrize("residue", ["constant", "noise", "correlated", "difference", "scaled",
                                      "float32", "scaled float32", "float32 times a varying rate"])
-def test_rounding_residue_does_not_change_predictions_for_later_values(tmp_path, residue):
+def test_rounding_residue_does_not_ruin_predictions_for_later_values(tmp_path, residue):
     columns = draw_clicks(50_000, 1, (50, 20))
     prices = 999.99 + 1000 * columns["c1"]
     difference, float32_difference = (
@@ -92,15 +91,24 @@ def test_rounding_residue_does_not_change_predictions_for_later_values(tmp_path,
               "float32 times a varying rate": rates * float32_difference,
               "noise": np.random.default_rng(2).normal(0, 1e-12, 50_000),
               "correlated": np.sin(np.pi * columns["c1"])}[residue]
-    assert_later_values_are_ignored(tmp_path, columns | {"x": values})
+    # That residue grows with c1 and shares its effect, as the same column would in any unit.
+    assert_later_values_are_clamped(tmp_path, columns | {"x": values},
+                                    1.03 if residue == "correlated" else 1.005)
 
 
-@pytest.mark.parametrize("step", [2.0**-40, pytest.param(2.0**-17, marks=pytest.mark.xfail(
-    strict=True, reason="journal/bugs/scaled-residue-gets-huge-weight.md"))])
-def test_residue_of_an_omitted_column_does_not_change_later_predictions(tmp_path, step):
+@pytest.mark.parametrize("step", [2.0**-40, 2.0**-17])
+def test_residue_of_an_omitted_column_has_the_influence_of_that_column(tmp_path, step):
     columns = draw_clicks(50_000, 1, (50, 3))
-    columns["x"] = 1.08 * step * columns.pop("c1")
-    assert_later_values_are_ignored(tmp_path, columns)
+    categories = columns.pop("c1")
+
+    def predict_later_rows(name, scale, later_value):
+        job = FinishedJob(tmp_path / name, "--real-columns", "x", "--data",
+                          write_csv(tmp_path / "train.csv", columns | {"x": scale * categories}))
+        return job.predict_rows(write_csv(tmp_path / "later.csv",
+                                          columns | {"x": np.full(100, later_value)}))
+
+    expected = predict_later_rows("ordinary", 1.0, 2)
+    assert np.abs(predict_later_rows("residue", 1.08 * step, 1) - expected).max() < 0.01
 
 
 def test_fm_learns_a_small_column_that_matters_only_in_pairs(tmp_path):
@@ -128,8 +136,8 @@ def test_a_small_attribute_of_an_id_applies_to_new_ids(tmp_path):
     assert high_prediction > 1.5 * low_prediction
 
 
-def test_residue_beside_weak_small_columns_does_not_change_later_predictions(tmp_path):
+def test_residue_beside_weak_small_columns_does_not_ruin_later_predictions(tmp_path):
     counts = np.random.default_rng(2).integers(-2, 3, (9, 50_000))
     columns = draw_clicks(50_000, 1, (20,), bias=0.02 * counts[:8].sum(axis=0))
     columns |= {f"w{index}": 0.001 * counts[index] for index in range(8)}
-    assert_later_values_are_ignored(tmp_path, columns | {"x": 2.0**-17 * counts[8]})
+    assert_later_values_are_clamped(tmp_path, columns | {"x": 2.0**-17 * counts[8]})

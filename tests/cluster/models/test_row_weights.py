@@ -223,8 +223,6 @@ def test_heavy_tailed_weights_do_not_degrade_the_initial_model(tmp_path):
     assert loss < 1.01 * first_loss
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/few-huge-weights-degrade-warm-start.md")
 def test_three_huge_weights_do_not_degrade_the_initial_model(tmp_path):
     first_loss = compute_held_out_loss(tmp_path, "first", draw_rows(11, 0, 5000))
     rows = draw_rows(19, 0.001, 5000)

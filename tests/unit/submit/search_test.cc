@@ -67,7 +67,8 @@ Hyperparameters run_search(const LogOptions& log_options, const JobOptions& opti
   workload.mutable_manifest()->set_estimated_row_count(log_options.row_count);
   *workload.mutable_training() = measure_scales(sample, pb::LABEL_BINARY);
   std::vector<float> key_scales;
-  models::normalize_examples(workload.training(), sample.examples, key_scales);
+  models::normalize_examples(workload.training(), models::ValueRanges(), sample.examples,
+                             key_scales);
   return search_hyperparameters(options, workload, sample);
 }
 

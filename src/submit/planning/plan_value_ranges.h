@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "models/workload.pb.h"
+#include "submit/planning/sampled_rows.h"
+
+// See journal/bounded-influence.md.
+namespace spotps::submit {
+
+// Returns the ranges of the sample's input rows, without outliers. It lists the most frequent keys
+// whose values are not all 1. Requires a sample that is not normalized.
+pb::ValueRanges measure_value_ranges(const SampledRows& sample);
+
+// Extends ranges by those of the warm-start model. Returns, in ascending order, the keys whose
+// values have changed their order of magnitude, so that their trained rows do not apply.
+std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
+                                         pb::ValueRanges& ranges);
+
+}  // namespace spotps::submit
