@@ -10,7 +10,6 @@
 #include "data/input_files.h"
 #include "models/custom/custom_manifest.h"
 #include "models/dcn/dense_layout.h"
-#include "models/dcn/value_scales.h"
 #include "protocol/in_flight_limit.h"
 
 namespace spotps::models::dcn {
@@ -147,12 +146,10 @@ Result<pb::DcnSettings> plan_network(const ShapeOptions& options, const pb::Mani
     }
     settings = *initial_settings;
   }
-  const uint64_t previous_field_count = count_fields(settings);
   settings.set_field_source(choose_field_source(manifest, initial_settings));
   RETURN_IF_ERROR(add_fields(manifest, settings));
   RETURN_IF_ERROR(validate_shape(settings));
   if (initial_settings == nullptr) choose_dense_layout(settings);
-  RETURN_IF_ERROR(add_value_scales(manifest, previous_field_count, settings));
   return settings;
 }
 

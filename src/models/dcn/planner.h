@@ -13,7 +13,7 @@
 
 namespace spotps::models::dcn {
 
-// Returns the network for an input, which it samples. initial_settings is null for a cold start.
+// Returns the network for an input, without new value scales. initial_settings may be null.
 // Returns kInvalidArgument if the shape is impossible, or differs from the initial model's.
 Result<pb::DcnSettings> plan_network(const ShapeOptions& options, const pb::Manifest& manifest,
                                      const pb::DcnSettings* initial_settings);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "models/dcn/feature_mapper.h"
+#include "models/training/normalization.h"
 #include "models/unit_reader.h"
 
 namespace spotps::models::dcn {
@@ -40,7 +41,9 @@ void normalize_weights(const pb::TrainingSettings& training, Run& run) {
     metrics.label_sum += run.labels[row];
     metrics.zero_weight_example_count += weight == 0;
     metrics.zero_weight_label_sum += weight == 0 ? run.labels[row] : 0;
-    weight = std::min(weight / training.weight_scale(), kMaxRowWeight);
+    weight = std::min(limit_row_weight(training.weight_limits(), run.labels[row], weight) /
+                          training.weight_scale(),
+                      kMaxRowWeight);
     run.weight_sum += weight;
   }
 }
@@ -48,7 +51,9 @@ void normalize_weights(const pb::TrainingSettings& training, Run& run) {
 class DcnRunBuilder final : public RunBuilder {
  public:
   explicit DcnRunBuilder(const pb::Workload& workload)
-      : workload_(workload), mapper_(workload.model().dcn()) {}
+      : workload_(workload),
+        value_ranges_(workload.model().value_ranges()),
+        mapper_(workload.model().dcn()) {}
 
   void start_run(uint64_t expected_entry_count) override {
     run_ = std::make_shared<Run>();
@@ -59,7 +64,8 @@ class DcnRunBuilder final : public RunBuilder {
   }
 
   void append_batch(const data::ExampleBatch& batch) override {
-    const data::ExampleBatch mapped_batch = mapper_.map_batch(batch, buffers_);
+    const data::ExampleBatch mapped_batch =
+        mapper_.map_batch(value_ranges_.clamp_batch(batch, clamped_values_), buffers_);
     collector_.append_batch(mapped_batch, *run_);
     run_->fields.insert(run_->fields.end(), mapped_batch.fields.begin(), mapped_batch.fields.end());
   }
@@ -79,7 +85,9 @@ class DcnRunBuilder final : public RunBuilder {
 
  private:
   const pb::Workload& workload_;
+  const ValueRanges value_ranges_;
   const FeatureMapper mapper_;
+  std::vector<float> clamped_values_;
   FeatureMapper::Buffers buffers_;
   ExampleCollector collector_;
   std::shared_ptr<Run> run_;

@@ -29,14 +29,22 @@ float find_median(std::vector<float>& values) {
 }  // namespace
 
 Status add_value_scales(const pb::Manifest& manifest, uint32_t first_field,
-                        pb::DcnSettings& settings) {
+                        std::span<const uint64_t> reset_keys, pb::DcnSettings& settings) {
   if (first_field == 0) settings.set_default_value_scale(1);
-  if (first_field == count_fields(settings)) return {};
+  if (first_field == count_fields(settings) && reset_keys.empty()) return {};
+  const auto is_reset = [&](uint64_t key) { return std::ranges::binary_search(reset_keys, key); };
+  for (int index = settings.scaled_keys_size(); index-- > 0;) {
+    if (!is_reset(settings.scaled_keys(index))) continue;
+    settings.mutable_scaled_keys()->ExtractSubrange(index, 1, nullptr);
+    settings.mutable_value_scales()->ExtractSubrange(index, 1, nullptr);
+  }
   const FeatureMapper mapper(settings);
   absl::flat_hash_map<uint64_t, std::vector<float>> magnitudes;
   const auto add_batch = [&](const data::ExampleBatch& batch) {
     for (size_t offset = 0; offset < batch.values.size(); ++offset) {
-      if (batch.values[offset] == 0 || mapper.find_field(batch, offset) < first_field) continue;
+      const bool is_new =
+          mapper.find_field(batch, offset) >= first_field || is_reset(batch.keys[offset]);
+      if (!is_new || batch.values[offset] == 0) continue;
       magnitudes[batch.keys[offset]].push_back(std::abs(batch.values[offset]));
     }
   };

@@ -2,6 +2,8 @@
 
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/planner.h"
+#include "models/dcn/shape.h"
+#include "models/dcn/value_scales.h"
 #include "models/model.h"
 #include "models/store/model_scorer.h"
 #include "protocol/table_spec.h"
@@ -12,18 +14,19 @@
 namespace spotps::submit {
 namespace {
 
-Result<pb::DcnSettings> plan_network(const JobOptions& options, const pb::Manifest& manifest) {
-  if (!options.initial_model) return models::dcn::plan_network(options.shape, manifest, nullptr);
+// Returns settings without fields for a cold start.
+Result<pb::DcnSettings> read_initial_network(const JobOptions& options) {
+  if (!options.initial_model) return pb::DcnSettings();
   ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
                    models::read_model_metadata(options.initial_model->location));
   RETURN_IF_ERROR(name_option("--init-model", models::check_predictive(metadata)));
-  return models::dcn::plan_network(options.shape, manifest, &metadata.model_settings().dcn());
+  return metadata.model_settings().dcn();
 }
 
 // A sample is too small to train a network on. So the job takes the scales, the limits and the
 // order of logistic regression on the same input, whose plan also checks --validation.
 Result<pb::Workload> plan_linear_job(JobOptions options, const std::string& scratch_directory,
-                                     pb::Workload workload, pb::JobSpec spec) {
+                                     pb::Workload workload, pb::JobSpec& spec) {
   options.learning_rate = options.damping = std::nullopt;
   options.admission_count = std::nullopt;
   workload.mutable_model()->set_kind(pb::MODEL_LR);
@@ -50,11 +53,19 @@ Status plan_rounds(JobOptions options, RowOrder order, pb::Workload& workload, p
 Status plan_network_job(const JobOptions& options, const std::string& scratch_directory,
                         pb::Workload& workload, pb::JobSpec& spec) {
   RETURN_IF_ERROR(models::dcn::load_onednn());  // The gate scores the model in this process.
-  ASSIGN_OR_RETURN(pb::DcnSettings network, plan_network(options, workload.manifest()));
+  ASSIGN_OR_RETURN(const pb::DcnSettings initial_network, read_initial_network(options));
+  ASSIGN_OR_RETURN(pb::DcnSettings network,
+                   models::dcn::plan_network(options.shape, workload.manifest(),
+                                             options.initial_model ? &initial_network : nullptr));
+  pb::JobSpec linear_spec = spec;
   ASSIGN_OR_RETURN(const pb::Workload linear_job,
-                   plan_linear_job(options, scratch_directory, workload, spec));
+                   plan_linear_job(options, scratch_directory, workload, linear_spec));
   *workload.mutable_training() = linear_job.training();
   *workload.mutable_model()->mutable_value_ranges() = linear_job.model().value_ranges();
+  *spec.mutable_init_reset_keys() = linear_spec.init_reset_keys();
+  const std::span reset_keys(spec.init_reset_keys().data(), spec.init_reset_keys_size());
+  RETURN_IF_ERROR(models::dcn::add_value_scales(
+      workload.manifest(), models::dcn::count_fields(initial_network), reset_keys, network));
   if (!options.initial_model) {
     network.set_logit_offset(
         static_cast<float>(models::get_model(workload.model().kind())
