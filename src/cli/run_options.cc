@@ -72,10 +72,16 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
       ->capture_default_str()
       ->group(kGroup);
   command
-      .add_option("--max-regression", limits.max_regression,
-                  "Reject a model that loses a larger share of --init-model's gain on --validation")
+      .add_option(
+          "--max-regression", limits.max_regression,
+          "Reject a model that loses a larger share of --init-model's gain on --validation; "
+          "inf also skips the check of the labels")
       ->check(make_number_validator(0) | CLI::IsMember({"inf"}).description(""))
       ->capture_default_str()
+      ->group(kGroup);
+  command
+      .add_flag("--publish-inconclusive", limits.publishes_inconclusive,
+                "Publish a model that uneven row weights keep the quality gate from judging")
       ->group(kGroup);
   const auto set_init_model = [&options](const std::string& location) {
     (submit::is_model_pattern(location) ? options.init_model_pattern

@@ -64,6 +64,7 @@ class ResultWriter {
     measurements.wall_seconds = get_seconds_since(options_.start_time);
     protocol::Json report = make_report(status, metadata, measurements, evaluation.validation);
     report.update(make_input_report(workload_));
+    report["gate_result"] = evaluation.get_result_name();
     const bool is_rejected = !evaluation.rejection_reason.empty();
     if (is_rejected) report["rejection_reason"] = evaluation.rejection_reason;
     RETURN_IF_ERROR(write_report(report, history));
@@ -106,15 +107,8 @@ class ResultWriter {
     *metadata.mutable_model_settings() = workload_.model();
     *metadata.mutable_input_schema() = models::get_model_schema(workload_);
     *metadata.mutable_job_settings() = spec.settings();
-    if (workload_.training().cooldown_row_count() > 0) {  // A job on drifting input has none.
-      (*metadata.mutable_job_settings())[kStationaryRatesSetting] = "true";
-    }
     if (const float ratio = workload_.training().uncapped_scale_ratio(); ratio > 0) {
       (*metadata.mutable_job_settings())[kUncappedScaleRatioSetting] = fmt::to_string(ratio);
-    }
-    if (models::get_model(workload_.model().kind()).is_predictive()) {
-      (*metadata.mutable_job_settings())[kMeanFeatureCountSetting] =
-          fmt::format("{:.4g}", workload_.manifest().mean_feature_count());
     }
     // The conversion of the job has replaced them, so a warm start must not inherit them.
     if (!spec.legacy_tables().empty())

@@ -15,9 +15,18 @@ constexpr double kMinLogLikelihoodRatio = 6.9;
 // Relative to the variance of the labels. Without this limit, one enormous squared error would
 // raise the standard error as much as the mean.
 constexpr double kMaxSquaredErrorStddev = 10;
+constexpr double kMaxVarianceRatio = 4;
 constexpr uint64_t kMinClickOnlyRowCount = 30;
 
 }  // namespace
+
+bool LossComparison::is_inconclusive() const {
+  constexpr double kMaxLossRatio = 1.1;
+  constexpr double kMinRowCount = 30;  // With fewer, a lower loss may be chance too.
+  return has_uneven_weights && !is_significantly_worse() &&
+         loss + margin > kMaxLossRatio * baseline_loss &&
+         (loss > baseline_loss || effective_row_count < kMinRowCount);
+}
 
 void LossAccumulator::add_example(float prediction, float label, float weight,
                                   std::optional<float> initial_prediction) {
@@ -28,6 +37,10 @@ void LossAccumulator::add_example(float prediction, float label, float weight,
       initial_prediction ? models::get_model(kind_).compute_loss(*initial_prediction, label) : 0;
   const double shifted_label = label - label_offset_;
   const double squared_label = shifted_label * shifted_label;
+  WeightSums& weights = label_weights_[!is_squared_loss && label > 0.5];
+  weights.count += weight > 0;
+  weights.sum += weight;
+  weights.square_sum += double{weight} * weight;
   weight_sum_ += weight;
   max_weight_ = std::max<double>(max_weight_, weight);
   loss_sum_ += weight * loss;
@@ -116,10 +129,14 @@ LossComparison LossAccumulator::compare_with_initial_model(double lost_share) co
       std::max(kStandardErrorCount * stddev / std::sqrt(effective_row_count), min_difference);
   // Real labels that are all equal give no scale for the error, and a few clicks alone do not show
   // the weight of the non-clicks.
-  const bool is_inconclusive =
+  const bool lacks_scale =
       is_squared_loss ? squared_label_sum_ == 0 : mean == 1 && row_count_ < kMinClickOnlyRowCount;
-  if (is_inconclusive) margin = INFINITY;
-  return {row_count_, loss, baseline_loss, margin};
+  if (lacks_scale) margin = INFINITY;
+  const bool has_uneven_weights =
+      std::ranges::any_of(label_weights_, [](const WeightSums& weights) {
+        return weights.count * weights.square_sum > kMaxVarianceRatio * weights.sum * weights.sum;
+      });
+  return {row_count_, loss, baseline_loss, margin, effective_row_count, has_uneven_weights};
 }
 
 LossComparison compare_mean_log_losses(uint64_t row_count, double loss, double constant_loss) {

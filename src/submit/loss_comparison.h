@@ -13,9 +13,14 @@ struct LossComparison {
   double loss = 0;
   double baseline_loss = 0;
   double margin = 0;  // Sampling noise exceeds this difference about once in 1,000 comparisons.
+  double effective_row_count = 0;  // The number of equal weights with the same noise.
+  // Whether the weights raise the variance of one label's rows over fourfold.
+  bool has_uneven_weights = false;
 
   bool is_significantly_worse() const { return !(loss <= baseline_loss + margin); }
   bool is_significantly_better() const { return loss < baseline_loss - margin; }
+  // Whether uneven weights leave it open that the model is over 10% worse than the baseline.
+  bool is_inconclusive() const;
 };
 
 // Makes a paired comparison in one pass and in constant memory. See journal/quality-gate.md.
@@ -40,7 +45,14 @@ class LossAccumulator {
  private:
   double compute_click_dispersion() const;
 
+  struct WeightSums {
+    double count = 0;  // Of the weights that are not 0.
+    double sum = 0;
+    double square_sum = 0;
+  };
+
   pb::ModelKind kind_;
+  WeightSums label_weights_[2];  // By binary label.
   uint64_t row_count_ = 0;
   double label_offset_ = 0;  // Subtracted from real labels, against cancellation.
   double weight_sum_ = 0;

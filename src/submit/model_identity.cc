@@ -104,6 +104,7 @@ uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& ru
     hash = base::hash_bytes(normalize_location(location), hash);
   }
   const QualityLimits& limits = run.quality_limits;
+  hash += limits.publishes_inconclusive;
   return base::hash_bytes(fmt::format("{} {} {} {}", limits.max_validation_loss.value_or(-1),
                                       limits.max_calibration_error.value_or(-1),
                                       limits.max_loss_growth, limits.max_regression),

@@ -5,27 +5,17 @@
 #include <cmath>
 #include <numeric>
 
-#include "data/stored_batch.h"
-#include "models/input_sample.h"
 #include "models/model.h"
+#include "models/training/normalization.h"
 #include "submit/custom_validation.h"
 #include "submit/divergence.h"
-#include "submit/job_command.h"
 #include "submit/job_errors.h"
 #include "submit/prepare_job.h"
+#include "submit/training_sample.h"
 #include "submit/validation.h"
 
 namespace spotps::submit {
 namespace {
-
-struct SampleSize {
-  size_t probe_count = 0;
-  size_t rows_per_probe = 0;
-};
-
-// The small sample can only accept a model. It does so for nearly every job.
-constexpr SampleSize kSmallSample = {64, 256};
-constexpr SampleSize kLargeSample = {1024, 256};
 
 // At a click rate of 1e-4, this many rows lack a click once in 20,000 inputs.
 constexpr uint64_t kMinConstantLabelRowCount = 100'000;
@@ -83,6 +73,18 @@ std::string describe_regression(const LossAccumulator& losses, double max_regres
       (comparison.loss - comparison.baseline_loss) / initial_gain, max_regression);
 }
 
+// Returns "" unless uneven weights keep the comparison from showing whether the model is sound.
+std::string describe_missing_evidence(const LossComparison& comparison, std::string_view row_source,
+                                      std::string_view baseline) {
+  if (!comparison.is_inconclusive()) return "";
+  return fmt::format(
+      "the quality gate is inconclusive: the weights of the {} {} rows are so uneven (effective "
+      "row count {:.3g}) that a mean loss of {:.5g}, against {:.5g} for {}, has a noise margin of "
+      "{:.3g}; check the weights, pass more rows as --validation, or pass --publish-inconclusive",
+      comparison.row_count, row_source, comparison.effective_row_count, comparison.loss,
+      comparison.baseline_loss, baseline, comparison.margin);
+}
+
 // Returns the first of these fields that is a number, or else NaN.
 double find_number(const protocol::Json& json, std::initializer_list<const char*> names) {
   for (const char* name : names) {
@@ -135,6 +137,8 @@ class QualityGate {
 
   Result<Evaluation> evaluate_predictive_model(ValidationPrefetch& prefetch) const {
     Evaluation evaluation;
+    bool needs_training_rows = true;
+    bool needs_label_check = true;
     if (!options_.validation_paths.empty()) {
       Result<ValidationInput> input = prefetch.take_input();
       Result<QualityMetrics> metrics = input.ok() ? score_validation_rows(*input) : input.status();
@@ -149,17 +153,28 @@ class QualityGate {
       RETURN_IF_ERROR(name_option("--validation", metrics.status()));
       const LossComparison comparison = metrics->get_losses().compare_with_constant();
       evaluation = {metrics->convert_to_json(),
-                    describe_excess_loss(comparison, "validation", workload_)};
+                    describe_excess_loss(comparison, "validation", workload_),
+                    describe_missing_evidence(comparison, "validation", "a constant")};
       if (input->initial_model) {
         add_regression(metrics->get_losses(), input->initial_model_location, evaluation);
+        // The validation rows may show that the initial model is the one that is wrong.
+        const LossComparison change = metrics->get_losses().compare_with_initial_model(0);
+        needs_label_check =
+            change.baseline_loss < comparison.baseline_loss && !change.is_significantly_better();
       }
       // If the model looks worse on too few rows to be sure, the training rows decide.
-      if (!evaluation.rejection_reason.empty() || comparison.loss <= comparison.baseline_loss) {
-        return evaluation;
-      }
+      needs_training_rows = comparison.loss > comparison.baseline_loss;
     }
+    if (needs_label_check) {
+      ASSIGN_OR_RETURN(const std::string reason, check_labels(prefetch));
+      if (!reason.empty()) evaluation.rejection_reason = reason;
+    }
+    if (!needs_training_rows || !evaluation.rejection_reason.empty()) return evaluation;
     ASSIGN_OR_RETURN(const LossComparison comparison, compare_on_training_rows());
     evaluation.rejection_reason = describe_excess_loss(comparison, "of its training", workload_);
+    if (evaluation.missing_evidence.empty()) {
+      evaluation.missing_evidence = describe_missing_evidence(comparison, "training", "a constant");
+    }
     return evaluation;
   }
 
@@ -196,8 +211,35 @@ class QualityGate {
         models::get_model(workload_.model().kind()).has_real_labels() ? std::sqrt(initial_loss)
                                                                       : initial_loss;
     if (!evaluation.rejection_reason.empty()) return;
-    evaluation.rejection_reason =
-        describe_regression(losses, options_.quality_limits.max_regression, initial_model);
+    const double max_regression = options_.quality_limits.max_regression;
+    evaluation.rejection_reason = describe_regression(losses, max_regression, initial_model);
+    if (evaluation.missing_evidence.empty() &&
+        initial_loss < losses.compare_with_constant().baseline_loss) {
+      evaluation.missing_evidence = describe_missing_evidence(
+          losses.compare_with_initial_model(max_regression), "validation", "--max-regression");
+    }
+  }
+
+  // Returns "" unless the training labels contradict the warm-start model.
+  Result<std::string> check_labels(ValidationPrefetch& prefetch) const {
+    const Result<LabelAgreement> agreement = prefetch.take_label_agreement();
+    if (is_lost_input(workload_.manifest(), agreement.status())) {
+      spdlog::warn("the labels are not checked against --init-model: {}",
+                   agreement.status().message());
+      return std::string();
+    }
+    if (!agreement.ok()) {
+      return make_error(agreement.status().code(),
+                        "cannot check the labels against --init-model: {}; repeat the command, or "
+                        "pass --max-regression inf",
+                        agreement.status().message());
+    }
+    if (!agreement->contradicts_model()) return std::string();
+    return fmt::format(
+        "the labels of --data are unrelated or opposed to the predictions of --init-model: on {} "
+        "rows the slope of their regression is {:.2f}; expected about 1; check the labels and "
+        "features of --data, or pass --max-regression inf",
+        agreement->get_row_count(), agreement->get_slope());
   }
 
   Result<QualityMetrics> score_validation_rows(const ValidationInput& input) const {
@@ -207,20 +249,14 @@ class QualityGate {
   }
 
   Result<LossComparison> compare_on_training_rows() const {
-    Result<LossComparison> comparison = compare_on_sample(kSmallSample);
+    // The small sample can only accept a model. It does so for nearly every job.
+    Result<LossComparison> comparison = compare_on_sample(TrainingSample::kMinProbeCount);
     if (comparison.ok() && !comparison->is_significantly_better() &&
         comparison->row_count < workload_.manifest().estimated_row_count()) {
-      comparison = compare_on_sample(kLargeSample);
+      comparison = compare_on_sample(TrainingSample::kMaxProbeCount);
     }
     const Status error = comparison.status();
-    const bool has_expired = std::ranges::any_of(
-        workload_.manifest().files(),
-        [&](const pb::InputFile& file) { return is_expired_url(file.location(), error); });
-    if (error.code() != ErrorCode::kNotFound && error.code() != ErrorCode::kFailedPrecondition &&
-        !has_expired) {
-      return comparison;
-    }
-    // The input has been deleted or replaced since the training, or its URL has expired.
+    if (!is_lost_input(workload_.manifest(), error)) return comparison;
     if (const LossComparison reported = compare_reported_loss();
         !reported.is_significantly_worse()) {
       spdlog::warn("the model is judged by its training loss alone: {}", error.message());
@@ -231,45 +267,27 @@ class QualityGate {
                       error.message());
   }
 
-  Result<LossComparison> compare_on_sample(SampleSize size) const {
-    const pb::Manifest& manifest = workload_.manifest();
-    if (manifest.files().empty() && !manifest.has_synthetic()) {
-      return Status(ErrorCode::kNotFound, "the input and its file list are lost");
-    }
-    const size_t probe_count = std::min<size_t>(
-        size.probe_count, manifest.estimated_row_count() * 2 / size.rows_per_probe + 1);
-    std::vector<data::StoredBatch> batches;
-    KeyCollector collector(job_.spec().shard_count());
-    SampleTotals totals;
-    const auto store_batch = [&](const data::ExampleBatch& batch) {
-      totals.add_batch(batch);
-      batches.emplace_back(batch);
-      collector.add_keys(batch.keys);
-    };
-    RETURN_IF_ERROR(
-        models::read_probes(manifest, probe_count, size.rows_per_probe, store_batch,
-                            models::get_model(workload_.model().kind()).get_reader_options()));
-    const KeySet keys = std::move(collector).build_set();
+  Result<LossComparison> compare_on_sample(size_t probe_count) const {
+    ASSIGN_OR_RETURN(const TrainingSample sample,
+                     read_training_sample(workload_, job_.spec().shard_count(), probe_count));
     ASSIGN_OR_RETURN(const ModelSubset model,
-                     fetch_model_subset(options_, job_, ModelVersion::kSealed, keys));
+                     fetch_model_subset(options_, job_, ModelVersion::kSealed, sample.keys));
+    SampleTotals totals;
+    for (const data::StoredBatch& batch : sample.batches) totals.add_batch(batch.get_batch());
     const double unsampled_share = std::max(1 - totals.row_count / get_input_row_count(), 0.0);
     const bool has_clicks = !models::get_model(workload_.model().kind()).has_real_labels();
     const double click_share = status_.totals().label_sum() / status_.totals().example_count();
     LossAccumulator losses(workload_.model().kind());
-    std::vector<float> predictions;
-    for (const data::StoredBatch& stored_batch : batches) {
-      data::ExampleBatch batch = stored_batch.get_batch();
-      const std::vector<uint64_t> indexes = keys.find_indexes(batch.keys);
-      batch.keys = indexes;
-      predictions.clear();
-      model.predict_batch(batch, predictions);
+    sample.score_batches(model, [&](const data::ExampleBatch& batch, auto predictions) {
       for (size_t row = 0; row < batch.get_row_count(); ++row) {
         const float label = batch.labels[row];
         const double factor = has_clicks ? totals.get_label_weight(label, click_share) : 1;
-        losses.add_example(predictions[row], label, batch.get_weight(row) * factor);
+        const float weight = models::limit_row_weight(workload_.training().weight_limits(), label,
+                                                      batch.get_weight(row));
+        losses.add_example(predictions[row], label, weight * factor);
       }
       losses.end_cluster(unsampled_share);
-    }
+    });
     LossComparison comparison = losses.compare_with_constant();
     // On a sample with one label, the best constant has no loss. The model may have as much as the
     // input's constant, which the job's totals give only without weights.
@@ -321,6 +339,11 @@ Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobReply&
   if (evaluation.rejection_reason.empty()) {
     evaluation.rejection_reason =
         find_violated_limit(options.quality_limits, evaluation.validation);
+  }
+  if (!evaluation.rejection_reason.empty()) {
+    evaluation.missing_evidence.clear();
+  } else if (!options.quality_limits.publishes_inconclusive) {
+    evaluation.rejection_reason = evaluation.missing_evidence;
   }
   return evaluation;
 }

@@ -10,6 +10,12 @@ namespace spotps::submit {
 struct Evaluation {
   protocol::Json validation = protocol::Json::object();  // The validation_* fields of report.json.
   std::string rejection_reason;                          // Empty if the model may be published.
+  std::string missing_evidence;  // Why the model neither passes nor fails; else empty.
+
+  const char* get_result_name() const {
+    if (!missing_evidence.empty()) return "inconclusive";
+    return rejection_reason.empty() ? "pass" : "fail";
+  }
 };
 
 // Decides whether the model of a sealed job may be published. An error decides nothing.

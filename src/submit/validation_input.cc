@@ -124,6 +124,18 @@ Result<ModelSubset> fetch_initial_values(RunOptions options, uint64_t job_id, co
   return fetch_model_subset(options, job, ModelVersion::kInitial, keys);
 }
 
+// Clears needs_initial_rows as soon as the training may change the servers' rows.
+Result<ModelSubset> load_initial_values(const RunOptions& options, const pb::JobSpec& spec,
+                                        const KeySet& keys, std::atomic<bool>& needs_initial_rows) {
+  Result<ModelSubset> values = Status(ErrorCode::kAborted, "the load has rescaled its rows");
+  if (spec.init_model_scale() == 0) values = fetch_initial_values(options, spec.job_id(), keys);
+  needs_initial_rows = false;
+  if (values.ok() || options.stop_token.stop_requested()) return values;
+  ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
+  spdlog::info("reading {} for the validation: {}", location, values.status().message());
+  return read_model_subset(options, spec, location, keys);
+}
+
 }  // namespace
 
 Result<ValidationInput> read_validation_input(const RunOptions& options, const pb::JobSpec& spec) {
@@ -134,25 +146,22 @@ Result<ValidationInput> read_validation_input(const RunOptions& options, const p
 
 ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobSpec& spec,
                                        const pb::Workload& workload) {
-  if (options.validation_paths.empty() ||
-      !models::get_model(workload.model().kind()).is_predictive()) {
-    return;
+  if (!models::get_model(workload.model().kind()).is_predictive()) return;
+  if (compares_with_initial_model(options, spec)) {
+    label_check_needs_initial_rows_ = true;
+    label_task_.emplace(options, [this, &spec, workload](const RunOptions& options) {
+      const absl::Cleanup allow_training = [this] { label_check_needs_initial_rows_ = false; };
+      return measure_label_agreement(workload, spec.shard_count(), [&](const KeySet& keys) {
+        return load_initial_values(options, spec, keys, label_check_needs_initial_rows_);
+      });
+    });
   }
+  if (options.validation_paths.empty()) return;
   needs_initial_rows_ = compares_with_initial_model(options, spec);
   task_.emplace(options, [this, &spec](const RunOptions& options) -> Result<ValidationInput> {
     const absl::Cleanup allow_training = [this] { needs_initial_rows_ = false; };
     const auto get_initial_values = [&](const ValidationInput& input) {
-      // The servers' rows are then a rescaled copy.
-      if (spec.init_model_scale() > 0) {
-        needs_initial_rows_ = false;
-        return read_model_subset(options, spec, input.initial_model_location, input.keys);
-      }
-      Result<ModelSubset> values = fetch_initial_values(options, spec.job_id(), input.keys);
-      needs_initial_rows_ = false;
-      if (values.ok() || options.stop_token.stop_requested()) return values;
-      spdlog::info("reading {} for the validation: {}", input.initial_model_location,
-                   values.status().message());
-      return read_model_subset(options, spec, input.initial_model_location, input.keys);
+      return load_initial_values(options, spec, input.keys, needs_initial_rows_);
     };
     ASSIGN_OR_RETURN(ValidationInput input, make_input(options, spec, get_initial_values));
     RETURN_IF_ERROR(retain_rows(options, input));
@@ -163,6 +172,10 @@ ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobS
 Result<ValidationInput> ValidationPrefetch::take_input() {
   if (!task_) return Status(ErrorCode::kNotFound, "the job has no --validation");
   return task_->take_value();
+}
+
+Result<LabelAgreement> ValidationPrefetch::take_label_agreement() {
+  return label_task_ ? label_task_->take_value() : LabelAgreement(pb::MODEL_LR);
 }
 
 }  // namespace spotps::submit

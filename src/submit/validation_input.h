@@ -5,6 +5,7 @@
 
 #include "data/stored_batch.h"
 #include "submit/background_task.h"
+#include "submit/label_check.h"
 #include "submit/model_subset.h"
 
 namespace spotps::submit {
@@ -37,19 +38,24 @@ Result<ValidationInput> read_validation_input(const RunOptions& options, const p
 // it misses that interval. It keeps the rows in memory if they fit.
 class ValidationPrefetch {
  public:
-  // Does nothing unless the job is predictive and has --validation. spec must outlive it.
+  // Does nothing unless the job is predictive. spec must outlive it.
   ValidationPrefetch(const RunOptions& options, const pb::JobSpec& spec,
                      const pb::Workload& workload);
 
   // Returns whether the training should wait.
-  bool needs_initial_rows() const { return needs_initial_rows_; }
+  bool needs_initial_rows() const { return needs_initial_rows_ || label_check_needs_initial_rows_; }
 
   // Waits for the result. Call it at most once.
   Result<ValidationInput> take_input();
 
+  // The same for the label check. The result has no rows if the job needs none.
+  Result<LabelAgreement> take_label_agreement();
+
  private:
   std::atomic<bool> needs_initial_rows_ = false;
+  std::atomic<bool> label_check_needs_initial_rows_ = false;
   std::optional<BackgroundTask<Result<ValidationInput>>> task_;
+  std::optional<BackgroundTask<Result<LabelAgreement>>> label_task_;
 };
 
 }  // namespace spotps::submit

@@ -57,15 +57,9 @@ Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& option
   }
   if (!model.tables().empty()) {
     options.initial_model = {model.tables(0).spec(), model.example_count(), model.shard_count()};
-    options.initial_model->has_stationary_rates = settings.contains(kStationaryRatesSetting);
+    options.initial_model->value_ranges = model.model_settings().value_ranges();
     if (float ratio = 0; parse_setting(settings[kUncappedScaleRatioSetting], ratio) && ratio > 1) {
       options.initial_model->uncapped_scale_ratio = ratio;
-    }
-    if (uint32_t count = 0; parse_setting(settings["epochs"], count)) {
-      options.initial_model->given_epoch_count = count;
-    }
-    if (float count = 0; parse_setting(settings[kMeanFeatureCountSetting], count)) {
-      options.initial_model->mean_feature_count = count;
     }
   }
   Status status;

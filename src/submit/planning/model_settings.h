@@ -6,14 +6,9 @@
 // On a warm start, the model's settings hold unless an option changes them.
 namespace spotps::submit {
 
-// In a model's job_settings if the search found no drift in its last job's input. Releases before
-// 0.4.0 did not record it.
-inline constexpr const char* kStationaryRatesSetting = "stationary-rates";
 // In a model's job_settings if its last job had TrainingSettings.uncapped_scale_ratio. Releases
 // before 0.4.0 capped no weights.
 inline constexpr const char* kUncappedScaleRatioSetting = "uncapped-scale-ratio";
-// In a predictive model's job_settings since release 0.4.0: Manifest.mean_feature_count.
-inline constexpr const char* kMeanFeatureCountSetting = "mean-feature-count";
 
 // Removes the options that had another meaning under the update rule of release 0.1.0.
 void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings);

@@ -7,6 +7,7 @@
 
 #include "data/manifest.h"
 #include "models/dcn/shape_options.h"
+#include "models/workload.pb.h"
 #include "protocol/job.pb.h"
 
 namespace spotps::submit {
@@ -19,11 +20,8 @@ struct InitialModel {
   uint64_t example_count = 0;
   uint32_t shard_count = 0;
   std::string location;
-  bool has_stationary_rates = false;
+  pb::ValueRanges value_ranges;
   float uncapped_scale_ratio = 1;  // As in TrainingSettings.
-  // Of the model's last job.
-  uint32_t given_epoch_count = 1;
-  std::optional<float> mean_feature_count;
 };
 
 // What the user asks for. An unset option is chosen from the model, the input and the fleet.

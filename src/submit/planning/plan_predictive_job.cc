@@ -9,7 +9,6 @@
 #include "data/parallel_scan.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
-#include "models/store/stored_model.h"
 #include "models/training/normalization.h"
 #include "submit/job_errors.h"
 #include "submit/planning/feature_coupling.h"
@@ -72,15 +71,13 @@ Result<pb::Manifest> open_validation_input(const JobOptions& options, const pb::
                                      scratch_directory + "/validation");
 }
 
-Status plan_value_ranges(const JobOptions& options, const SampledRows& sample,
-                         pb::Workload& workload, pb::JobSpec& spec) {
+void plan_value_ranges(const JobOptions& options, const SampledRows& sample, pb::Workload& workload,
+                       pb::JobSpec& spec) {
   pb::ValueRanges& ranges = *workload.mutable_model()->mutable_value_ranges();
   ranges = measure_value_ranges(sample);
-  if (!options.initial_model || options.initial_model->location.empty()) return {};
-  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
-                   models::read_model_metadata(options.initial_model->location));
+  if (!options.initial_model) return;
   const std::vector<uint64_t> keys =
-      merge_value_ranges(metadata.model_settings().value_ranges(), ranges);
+      merge_value_ranges(options.initial_model->value_ranges, ranges);
   if (!keys.empty()) {
     spdlog::warn(
         "{} real features have another order of magnitude than in --init-model, and are trained "
@@ -88,7 +85,6 @@ Status plan_value_ranges(const JobOptions& options, const SampledRows& sample,
         keys.size(), keys.front());
   }
   spec.mutable_init_reset_keys()->Assign(keys.begin(), keys.end());
-  return {};
 }
 
 pb::WeightLimits limit_input_weights(const JobOptions& options, const pb::Workload& workload,
@@ -177,7 +173,7 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
     }
   }
   ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
-  RETURN_IF_ERROR(plan_value_ranges(options, sample, workload, spec));
+  plan_value_ranges(options, sample, workload, spec);
   const pb::WeightLimits weight_limits = limit_input_weights(options, workload, sample);
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
   *workload.mutable_training()->mutable_weight_limits() = weight_limits;

@@ -51,62 +51,34 @@ struct Trial {
   double forecast_loss = 0;     // Each block of the second half before its first step.
 };
 
-// Returns the table of --init-model if its rates hold for this job. They do not if they are for the
-// update rule of release 0.1.0, or if the job's input outweighs the model's. Nor do they
-// with longer rows or more epochs, which need lower rates.
+// Returns the table of --init-model if the trials start from its rows and its rates hold for this
+// job. They do not if they are for the update rule of release 0.1.0, or if the job's input
+// outweighs the model's.
 const pb::TableSpec* find_continued_rates(const JobOptions& options, const pb::Workload& workload) {
   constexpr uint64_t kMaxSizeRatio = 2;
-  constexpr double kMaxRowLengthRatio = 1.1;
   const std::optional<InitialModel>& model = options.initial_model;
   const bool is_continued =
-      model && model->table.blends_updates() &&
-      model->table.column_groups_size() == (workload.model().factor_count() > 0 ? 2 : 1) &&
+      model && models::get_model(workload.model().kind()).has_real_labels() &&
+      model->table.blends_updates() && model->table.column_groups_size() == 2 &&
       workload.manifest().estimated_row_count() <= kMaxSizeRatio * model->example_count;
-  if (!is_continued) return nullptr;
-  // With real labels, a trial from the model checks its rates.
-  if (models::get_model(workload.model().kind()).has_real_labels()) return &model->table;
-  const bool has_more_steps =
-      options.epoch_count > model->given_epoch_count ||
-      workload.manifest().mean_feature_count() >
-          kMaxRowLengthRatio * model->mean_feature_count.value_or(HUGE_VALF);
-  return has_more_steps ? nullptr : &model->table;
+  return is_continued ? &model->table : nullptr;
 }
 
-// Replaces each rate that options leaves unset, and its initial accumulator, with those of table,
-// unless it is over max_rate_ratio times as high.
+// Replaces each rate that options leaves unset, and its initial accumulator, with those of table.
 Hyperparameters keep_rates(const pb::TableSpec& table, const JobOptions& options,
-                           const pb::Workload& workload, float max_rate_ratio,
-                           Hyperparameters parameters) {
+                           const pb::Workload& workload, Hyperparameters parameters) {
   const auto keep_group = [&](int index, float& rate, float& initial_accumulator) {
     const pb::ColumnGroup& group = table.column_groups(index);
-    const float kept_rate =
-        group.learning_rate() / models::get_label_scale(workload.training(), index);
-    if (rate > max_rate_ratio * kept_rate) return;
-    rate = kept_rate;
+    rate = group.learning_rate() / models::get_label_scale(workload.training(), index);
     initial_accumulator = group.initial_accumulator();
   };
   if (!options.learning_rate) {
     keep_group(0, parameters.learning_rate, parameters.initial_accumulator);
   }
-  if (!options.factor_learning_rate && table.column_groups_size() > 1) {
+  if (!options.factor_learning_rate) {
     keep_group(1, parameters.factor_learning_rate, parameters.factor_initial_accumulator);
   }
   return parameters;
-}
-
-// Lowers each rate of kept to that of searched, but not below that of defaults: the search finds a
-// rate near 0 on corrupt labels, which would hide them from the quality gate.
-Hyperparameters lower_rates(const Hyperparameters& searched, const Hyperparameters& defaults,
-                            Hyperparameters kept) {
-  const auto lower_group = [&](Value rate, Value initial_accumulator) {
-    const Hyperparameters& target = searched.*rate < defaults.*rate ? defaults : searched;
-    if (target.*rate >= kept.*rate) return;
-    kept.*rate = target.*rate;
-    kept.*initial_accumulator = target.*initial_accumulator;
-  };
-  lower_group(&Hyperparameters::learning_rate, &Hyperparameters::initial_accumulator);
-  lower_group(&Hyperparameters::factor_learning_rate, &Hyperparameters::factor_initial_accumulator);
-  return kept;
 }
 
 // Returns where the search starts.
@@ -521,27 +493,14 @@ Hyperparameters search_rates(const JobOptions& options, const pb::Workload& work
 
 }  // namespace
 
-// A warm start keeps its model's rates. With binary labels the trials start from an empty model,
-// and override those only if the input drifts, which makes the model's history obsolete, or if they
-// are clearly too low. With real labels they start from the model, and the rates are searched if
-// the default ones are clearly better than the model's, as after a change of the labels' scale.
+// With real labels, a warm start keeps its model's rates unless the default ones are clearly
+// better, as after a change of the labels' scale.
 Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
                                        const SampledRows& sample) {
-  constexpr float kMaxNoiseRateRatio = 2;
   const pb::TableSpec* const table = find_continued_rates(options, workload);
   if (table == nullptr) return search_rates(options, workload, sample);
-  if (!models::get_model(workload.model().kind()).has_real_labels()) {
-    const Hyperparameters parameters = search_rates(options, workload, sample);
-    const bool is_drifting = parameters.cooldown_row_count == 0;
-    if (is_drifting) return parameters;
-    const Hyperparameters kept =
-        keep_rates(*table, options, workload, kMaxNoiseRateRatio, parameters);
-    if (options.initial_model && options.initial_model->has_stationary_rates) return kept;
-    // The model's rates may be for a drift that has ended.
-    return lower_rates(parameters, make_defaults(options, workload, sample), kept);
-  }
   const Hyperparameters cold_defaults = make_defaults(options, workload, sample);
-  const Hyperparameters defaults = keep_rates(*table, options, workload, HUGE_VALF, cold_defaults);
+  const Hyperparameters defaults = keep_rates(*table, options, workload, cold_defaults);
   if (Search(options, workload, sample, defaults).is_better_than_defaults(cold_defaults)) {
     return search_rates(options, workload, sample);
   }

@@ -29,7 +29,7 @@ struct Hyperparameters {
 
 // Chooses what options leaves unset: trains candidates sequentially on the sample, in parallel, and
 // scores them on its validation rows or, if it has none, on rows that it holds out. Deterministic.
-// A warm start mostly keeps the rates of options.initial_model.
+// A warm start with real labels mostly keeps the rates of options.initial_model.
 // Requires a normalized sample, and workload's model, manifest and scales.
 Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
                                        const SampledRows& sample);

@@ -51,7 +51,7 @@ def test_night_of_shuffled_labels_is_rejected(tmp_path, model):
     job = FinishedJob(tmp_path / "shuffled", *arguments, "--data",
                       write_night(tmp_path / "shuffled.csv", 50_000, 3, has_shuffled_labels=True),
                       expected_status=3)
-    assert job.read_column_groups()[0] == first.read_column_groups()[0]
+    assert "the labels of --data are unrelated" in job.log
 
 
 def test_warm_start_raises_a_rate_that_is_far_too_low(tmp_path):
@@ -105,4 +105,4 @@ def test_rate_returns_after_a_drifting_night(tmp_path):
         "--data", write_night(tmp_path / "shuffled.csv", 50_000, 3, has_shuffled_labels=True),
         "--validation", write_csv(tmp_path / "held-out.csv", draw_clicks(20_000, 1, weight_seed=1)),
         expected_status=3)
-    assert shuffled.read_column_groups()[0]["learning_rate"] > 0.2
+    assert "the labels of --data are unrelated" in shuffled.log

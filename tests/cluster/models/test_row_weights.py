@@ -150,6 +150,7 @@ def test_one_huge_weight_does_not_ruin_or_reject_the_model(tmp_path, outlier_inp
         inputs[outlier_input]["w"][59_000] = weight
         inputs[outlier_input]["label"][59_000] = label
         job = FinishedJob(tmp_path / f"out-{weight}", "--weight-column", "w",
+                          *["--publish-inconclusive"] * (outlier_input == "validation"),
                           *(f"--{name}={write_csv(tmp_path / f'{name}.csv', rows)}"
                             for name, rows in inputs.items()))
         rows = draw_rows(9, 0)
@@ -159,7 +160,7 @@ def test_one_huge_weight_does_not_ruin_or_reject_the_model(tmp_path, outlier_inp
     assert compute_loss(1_000_000) < 1.005 * compute_loss(1)
 
 
-def test_a_few_heavy_validation_rows_do_not_reject_a_sound_model(tmp_path):
+def test_a_few_heavy_validation_rows_leave_a_sound_model_inconclusive(tmp_path):
     """The click rate is 0.02, or 0.2 in heavy rows. No heavy validation row is a click."""
     def write_rows(name, row_count):
         index = np.arange(row_count)
@@ -168,13 +169,27 @@ def test_a_few_heavy_validation_rows_do_not_reject_a_sound_model(tmp_path):
         return write_csv(tmp_path / name, {"label": labels.astype(int), "c0": index % 3,
                                            "w": np.where(is_heavy, 1000, 1)})
 
-    FinishedJob(tmp_path / "out", "--weight-column", "w",
-                "--data", write_rows("train.csv", 300_000),
-                "--validation", write_rows("held-out.csv", 4000))
+    arguments = ["--weight-column", "w", "--data", write_rows("train.csv", 300_000)]
+    few_rows = ["--validation", write_rows("few.csv", 4000)]
+    jobs = [FinishedJob(tmp_path / "few", *arguments, *few_rows, expected_status=3),
+            FinishedJob(tmp_path / "overridden", *arguments, *few_rows, "--publish-inconclusive"),
+            FinishedJob(tmp_path / "many", *arguments,
+                        "--validation", write_rows("many.csv", 200_000))]
+    results = [job.read_report()["gate_result"] for job in jobs]
+    assert results == ["inconclusive", "inconclusive", "pass"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/dominant-row-hides-ruined-model.md")
+@pytest.mark.parametrize("row_count", [10, 40, 300])
+def test_small_job_with_ordinary_weights_is_published(tmp_path, row_count):
+    def write_rows(seed):
+        weights = np.random.default_rng(seed).integers(1, 11, row_count)
+        return write_csv(tmp_path / f"{seed}.csv", draw_rows(seed, 0, row_count) | {"w": weights})
+
+    job = FinishedJob(tmp_path / "out", "--weight-column", "w", "--data", write_rows(1),
+                      "--validation", write_rows(2))
+    assert job.read_report()["gate_result"] == "pass"
+
+
 @pytest.mark.parametrize("model, heavy_labels", [("lr", [0]), ("fm", [0, 1, 0])])
 def test_huge_validation_weights_do_not_hide_a_ruined_model(tmp_path, model, heavy_labels):
     rows, held_out = draw_rows(1, 0, 10_000), draw_rows(2, 0, 10_000)
@@ -184,7 +199,9 @@ def test_huge_validation_weights_do_not_hide_a_ruined_model(tmp_path, model, hea
     job = FinishedJob(tmp_path / "out", "--model", model, "--weight-column", "w",
                       "--data", write_csv(tmp_path / "train.csv", rows), "--validation",
                       write_csv(tmp_path / "held-out.csv", held_out), expected_status=3)
-    assert "worse than a constant prediction: on 10000 validation rows" in job.log
+    assert "the weights of the 10000 validation rows" in job.log
+    assert "--publish-inconclusive" in job.log
+    assert job.read_report()["gate_result"] == "inconclusive"
 
 
 @pytest.mark.parametrize("earlier_fraction", [0.11, 0.3, 1])

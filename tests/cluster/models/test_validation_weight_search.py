@@ -15,7 +15,8 @@ def test_one_huge_validation_weight_does_not_set_the_rate_of_sgd(tmp_path):
         weights[np.random.default_rng(1130).choice(10_000, 1)] = weight
         validation = write_csv(tmp_path / "v.csv", draw_clicks(10_000, 130) | {"w": weights})
         job = FinishedJob(tmp_path / f"out-{weight}", "--data", path, "--weight-column", "w",
-                          "--optimizer", "sgd", "--validation", validation)
+                          "--optimizer", "sgd", "--validation", validation,
+                          "--publish-inconclusive")
         return compute_log_loss(job.predict_rows(held_out_path), held_out["label"])
 
     loss, control_loss = compute_loss(1e6), compute_loss(1)

@@ -6,6 +6,7 @@
 #include "models/model.h"
 #include "protocol/loss_trend.h"
 #include "submit/divergence.h"
+#include "submit/label_check.h"
 #include "submit/validation.h"
 
 namespace spotps::submit {
@@ -130,6 +131,61 @@ TEST(LossComparisonTest, AFewHeavyClicksRarelyRejectTheTrueMean) {
         losses.add_example(0.5F, is_click, is_click ? 199 : 1);
       });
   EXPECT_LE(rate, 0.01);
+}
+
+TEST(LossComparisonTest, AnInvertedModelNeverPassesWhateverTheWeights) {
+  std::mt19937_64 generator(1);
+  for (const float log_stddev : {0, 1, 2, 4, 8}) {
+    for (int trial = 0; trial < 200; ++trial) {
+      LossAccumulator losses(pb::MODEL_LR);
+      for (int row = 0; row < 1000; ++row) {
+        const float click_rate = row % 2 == 0 ? 0.05F : 0.4F;
+        losses.add_example(1 - click_rate, std::bernoulli_distribution(click_rate)(generator),
+                           std::exp(log_stddev * std::normal_distribution<float>()(generator)));
+      }
+      const LossComparison comparison = losses.compare_with_constant();
+      ASSERT_TRUE(comparison.is_significantly_worse() || comparison.is_inconclusive())
+          << "log_stddev " << log_stddev << ", trial " << trial;
+    }
+  }
+}
+
+TEST(LossComparisonTest, WeightsThatDependOnlyOnTheLabelAreNeverInconclusive) {
+  std::mt19937_64 generator(1);
+  for (const float negative_weight : {0.001F, 1.0F, 1000.0F}) {
+    LossAccumulator losses(pb::MODEL_LR);
+    for (int row = 0; row < 300; ++row) {
+      make_click_source(0.01, 0.02F, negative_weight)(generator, losses);
+      ASSERT_FALSE(losses.compare_with_constant().is_inconclusive());
+    }
+  }
+}
+
+TEST(LabelAgreementTest, ContradictsOnlyUnrelatedOrOpposedLabels) {
+  const auto count_contradictions = [](double slope, double bias, int row_count) {
+    std::mt19937_64 generator(row_count);
+    const models::Model& model = models::get_model(pb::MODEL_LR);
+    int count = 0;
+    for (int trial = 0; trial < 100; ++trial) {
+      LabelAgreement agreement(pb::MODEL_LR);
+      for (int row = 0; row < row_count; ++row) {
+        const float score = std::normal_distribution<float>()(generator);
+        const float click_rate = model.compute_prediction(slope * score + bias);
+        agreement.add_example(model.compute_prediction(score - 1.5F),
+                              std::bernoulli_distribution(click_rate)(generator));
+      }
+      count += agreement.contradicts_model();
+    }
+    return count;
+  };
+  for (const int row_count : {2, 30, 300, 3000}) {
+    for (const double bias : {-5, -1, 2}) {
+      EXPECT_EQ(count_contradictions(1, bias, row_count), 0) << row_count << " " << bias;
+    }
+  }
+  EXPECT_EQ(count_contradictions(0.2, -1.5, 16'000), 0);
+  EXPECT_EQ(count_contradictions(0, -1.5, 2000), 100);
+  EXPECT_EQ(count_contradictions(-1, 1.5, 300), 100);
 }
 
 TEST(QualityMetricsTest, AWeightCountsAsRepeatedRows) {
