@@ -1,11 +1,10 @@
 # One row with most of the weight keeps the gate from rejecting a model
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the developer of [the fix for one huge weight](one-huge-weight-ruins-model.md)
-- **Test:** `tests/cluster/models/test_row_weights.py::test_huge_validation_weights_do_not_hide_a_ruined_model` (expected to fail)
-- **Known issue:** If a few validation rows have most of the weight, the quality gate's noise margin is so wide that it can publish a ruined model; `--max-validation-loss` still applies.
+- **Test:** `tests/cluster/models/test_row_weights.py::test_huge_validation_weights_do_not_hide_a_ruined_model`
 
 A model that was trained on inverted labels was published with a validation log-loss of 1.87, against the constant's 0.011. One of the 10,000 validation rows had the
 weight 1e6, so the margin was that of a single observation.
@@ -17,4 +16,4 @@ weight 1e6, so the margin was that of a single observation.
 
 If labels depend on the weight, the light rows are a biased sample, so a model that minimizes the weighted loss can be far worse than a constant on them.
 
-**Cost:** none.
+**Fix:** the gate has a third result, `inconclusive`, which does not publish; see [the general rule](../bounded-influence.md). It makes no claim about the model, so it needs neither attempt's assumption.

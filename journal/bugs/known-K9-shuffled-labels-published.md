@@ -19,3 +19,5 @@ sound models of drifting input do not fit them either.
 In `simulate_delay`, 16 warm cells of the quality suite change by -0.03% to +0.02%. The week's test has its shuffled night again, as well as the night that had replaced it.
 
 **Cost:** none.
+
+**Later:** [a check of the labels](../bounded-influence.md) replaced the inheritance of rates.

@@ -18,3 +18,5 @@ night of shuffled labels would then pass the gate again. A rate that a noisy sea
 rows raised the factors' rate from 0.026 to 0.062, with no measurable loss.
 
 **Cost:** after a drift, an input whose best rate is below the default one keeps the default.
+
+**Later:** `lr` and `fm` [search their rates in every job](../bounded-influence.md), so `stationary-rates` is gone.

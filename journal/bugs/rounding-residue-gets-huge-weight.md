@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Built-in models
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/models/test_feature_values.py::test_rounding_residue_does_not_change_predictions_for_later_values`
+- **Test:** `tests/cluster/models/test_feature_values.py::test_rounding_residue_does_not_ruin_predictions_for_later_values`
 
 `sin(2 * pi * weekday / 7)` is -2.4e-16 on Sunday. That night's model predicted 0 for every row of Monday, and its warm starts diverged. No release had this bug:
 [the fix for small values](small-values-are-not-learnt.md) scaled up any key whose sampled values were small.

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** a tester of the fixes
-- **Test:** `tests/cluster/models/test_feature_values.py::test_residue_beside_weak_small_columns_does_not_change_later_predictions`
+- **Test:** `tests/cluster/models/test_feature_values.py::test_residue_beside_weak_small_columns_does_not_ruin_later_predictions`
 
 One decision covered [all keys that may be residue](scaled-residue-gets-huge-weight.md). Useful columns in steps of 0.001 thus had float32 residue scaled up too.
 
