@@ -10,3 +10,5 @@ A regression of [the check for joined lists](joined-list-not-refused.md). With t
 `check_list_text` refused the legal element `video games`.
 
 **Fix:** one cell cannot show that its column has changed, so the check now judges each sampled file. **Cost:** `Predictor` no longer has it.
+
+Since 0.5.0 `Predictor` accepts such text only for a model with a list separator, because it [may also be a joined list](joined-list-not-refused.md).

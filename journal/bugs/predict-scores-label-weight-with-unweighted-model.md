@@ -1,18 +1,20 @@
 # `predict` scores `LABEL:WEIGHT` as a feature if the model was trained without weights
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients
 - **Test:** `tests/cluster/input/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`
-- **Known issue:** For a model trained without weights, `predict` can take LIBSVM's `label:weight` for a feature unless `--weight-column label` is given.
 
 1,261 of 5,000 predictions were wrong, because `1:3` was read as the feature 1. [The detection](predict-libsvm-weights.md) ran only for a model with weights.
 
-**Fix:** if training would detect weights, and in a tenth of the rows the first index recurs or is -1, they are weights. If only an index that the model lacks suggests
+**Fix in 0.4.0:** if training would detect weights, and in a tenth of the rows the first index recurs or is -1, they are weights. If only an index that the model lacks suggests
 them, the file is refused with both readings, as it is if [only a repetition](frequent-repeated-index-drops-first-features.md) does.
 
-**Open:** without such evidence, the rows have the bytes of unlabeled rows that 0.3.0 scores correctly, so they are neither refused nor read otherwise.
+**Open in 0.4.0:** without such evidence, the rows have the bytes of unlabeled rows that 0.3.0 scores correctly, so they are neither refused nor read otherwise.
 No fix is possible: for a model with the features 1 and 2, `1:3 2:1` is both a legal unlabeled row and a click of weight 3, and the two need different predictions.
 
-**Cost:** unlabeled rows that start with a real feature 1, or a tenth of them with an unknown feature 0 instead, need a label.
+**Cost in 0.4.0:** unlabeled rows that start with a real feature 1, or a tenth of them with an unknown feature 0 instead, need a label.
+
+**Fix in 0.5.0:** rows that are valid both ways, and start with more than one index, [require](../infer-once.md) `--weight-column label` or `--unlabeled`. Neither the model's
+weights nor repeated indexes count as evidence. Rows that all start with one index are read as the schema says, without weights, as dense unlabeled rows must be.

@@ -5,7 +5,7 @@
 - **Area:** Input
 - **Found by:** a review of the fix for local files
 - **Test:** `tests/cluster/input/test_streamed_types.py::test_remote_gzip_has_the_types_of_a_local_copy`
-- **Known issue:** A remote compressed file of over 8 MiB is typed from its start; if that is atypical, name the column in `--numeric-columns` or `--categorical-columns`.
+- **Known issue:** A remote compressed file of over 8 MiB is typed from its start; if that is atypical, correct the printed schema and pass it as `--schema`.
 
 A price that was `unknown` in the first sixth of the rows was numeric in a local gzip and categorical behind a URL. The sample of a streamed file was still that of 0.3.0,
 which [its start dominates](compressed-sample-dominated-by-its-start.md).
@@ -17,3 +17,5 @@ require the planner to download every sampled object whole before the job starts
 so all its readers still derive the same keys.
 
 **Cost:** planning downloads each sampled file of up to 8 MiB once more.
+
+Since 0.5.0 training prints the types, and `--schema` with the schema of a local copy gives the remote file the same ones.

@@ -1,11 +1,10 @@
 # For a model with weights, one repeated index makes `predict` drop every first feature
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the fixes to input and clients
 - **Test:** `tests/cluster/input/test_label_weights.py::test_repeated_first_index_is_no_label_for_a_model_with_weights`
-- **Known issue:** For a `label:weight` model, unlabeled LIBSVM rows that all start with the index 0 or 1 lose that feature if one row repeats its index. Start every row with the label 0.
 
 One such row made 201 of 201 predictions wrong, with exit status 0. `detect_ignored_weights` takes a repetition as proof of a label. With 20% of such rows, 0.3.0 is wrong too.
 
@@ -13,4 +12,6 @@ No reading is always right: the bytes are also those of a legal `label:weight` f
 own training format often do. Only a refusal, as [for models without weights](frequent-repeated-index-drops-first-features.md), avoids both errors. It would also refuse those
 files, which are scored correctly today, and was not tried.
 
-**Cost:** none.
+**Cost in 0.4.0:** none.
+
+**Fix in 0.5.0:** [that refusal](../infer-once.md). A file in the model's own format needs `--weight-column label`, unless some row is valid only with a label.

@@ -102,12 +102,12 @@ def read_examples(data: Locations, model: Model | None = None, *, row_count: int
                   columns: Names = (), feature_columns: Names = (), ignore_columns: Names = (),
                   categorical_columns: Names = (), numeric_columns: Names = (),
                   real_columns: Names = (), list_columns: Names = (), list_separator: str = "",
-                  crosses: Sequence[Names] = ()) -> Iterator[Examples]:
+                  crosses: Sequence[Names] = (), unlabeled: bool = False) -> Iterator[Examples]:
     """Yields the rows of data in order, about row_count at a time. data is as `--data`.
 
     With model, the columns are read as in its training. If has_labels is false, the label column
     may be absent, and labels is unspecified. The other arguments are the column options of
-    `spotps train`; names are a sequence, or one string with commas.
+    `spotps predict`; names are a sequence, or one string with commas.
     """
     schema = {
         "label_column": label_column, "weight_column": weight_column,
@@ -116,10 +116,12 @@ def read_examples(data: Locations, model: Model | None = None, *, row_count: int
         "categorical_columns": list_names(categorical_columns),
         "numeric_columns": list_names(numeric_columns), "real_columns": list_names(real_columns),
         "list_columns": list_names(list_columns), "list_separator": list_separator,
+        "row_start": "ROW_START_FEATURE" if unlabeled else "ROW_START_UNDECLARED",
         "crosses": [{"columns": list_names(cross)} for cross in crosses]}
     with tempfile.TemporaryDirectory(prefix="spotps-") as scratch_directory:
         reader = _native.InputReader(list_locations(data), model._stored_model if model else None,
-                                     scratch_directory, has_labels, json.dumps(schema))
+                                     scratch_directory, has_labels and not unlabeled,
+                                     json.dumps(schema))
         while (native_examples := reader.read_examples(row_count)) is not None:
             if native_examples.get_row_count() > 0:
                 yield Examples(native_examples)

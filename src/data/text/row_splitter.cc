@@ -70,7 +70,8 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
 
 Status RowSplitter::split_row(std::string_view row) {
   Status status = splitter_.split_row(row, syntax_);
-  if (fit_cells() && status.ok()) return {};
+  has_first_syntax_ = fit_cells() && status.ok();
+  if (has_first_syntax_) return {};
   if (detects_syntax_ && row.find('"') != kNotFound) {
     const bool is_unclosed = status.code() == ErrorCode::kFailedPrecondition;
     if (has_escaped_quote(row)) {
@@ -96,22 +97,25 @@ Status RowSplitter::split_row(std::string_view row) {
 }
 
 Status RowSplitter::resolve_backslashes(std::string_view row) {
-  if (sampled_quotes_ == pb::QUOTES_UNSET || row.find("\\\\") == kNotFound ||
-      row.find('"') == kNotFound) {
+  if (sampled_quotes_ == pb::QUOTES_UNSET) return {};
+  // Under RFC 4180's escapes, only a row that lacks them is in doubt: \" may be its only escape, as
+  // in R's write.table. Otherwise only a row that is valid RFC 4180 is.
+  const bool is_double = has_first_syntax_;
+  if (is_double == (sampled_quotes_ == pb::QUOTES_DOUBLE) || row.find('\\') == kNotFound ||
+      row.find('"') == kNotFound ||
+      (row.find("\\\\") == kNotFound && !(is_double && has_escaped_quote(row)))) {
     return {};
   }
-  const bool is_double = try_syntax(row, QuoteSyntax::kDouble);
-  if (is_double && sampled_quotes_ == pb::QUOTES_DOUBLE) return {};
-  const std::vector<std::string> double_cells(cells_.begin(), cells_.end());
-  if (!try_syntax(row, QuoteSyntax::kStrictBackslash)) return split_row(row);
-  // In a file with RFC 4180's escapes, \" may be the only escape, as in R's write.table.
-  if (is_double
-          ? sampled_quotes_ == pb::QUOTES_BACKSLASH || std::ranges::equal(cells_, double_cells)
-          : sampled_quotes_ != pb::QUOTES_DOUBLE) {
+  const std::vector<std::string> first_cells(cells_.begin(), cells_.end());
+  if (!try_syntax(row, QuoteSyntax::kStrictBackslash) || has_literal_quote(row, cells_)) {
+    return split_row(row);
+  }
+  if (is_double &&
+      (sampled_quotes_ == pb::QUOTES_BACKSLASH || std::ranges::equal(cells_, first_cells))) {
     return {};
   }
   return {ErrorCode::kFailedPrecondition,
-          "\\\\ in a quoted cell may be two backslashes (pass --quoting double) or an escaped one "
+          "a backslash in a quoted cell may be ordinary text (pass --quoting double) or an escape "
           "(pass --quoting backslash)"};
 }
 

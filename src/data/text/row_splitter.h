@@ -21,8 +21,8 @@ class RowSplitter {
   // Returns kFailedPrecondition if the row may continue on the next line.
   Status split_row(std::string_view row);
 
-  // Follows a successful split_row. Gives \\ in a quoted cell the meaning that the schema has for
-  // it. Returns kFailedPrecondition if that does not decide.
+  // Follows a successful split_row. Gives the backslashes in quoted cells the meaning that the
+  // schema has for them. Returns kFailedPrecondition if that does not decide.
   Status resolve_backslashes(std::string_view row);
 
   // Returns what row shows about its writer, or QUOTES_UNSET if it is malformed in every syntax.
@@ -70,6 +70,7 @@ class RowSplitter {
   size_t min_cell_count_;  // Without the header's trailing unnamed columns.
   std::optional<size_t> label_index_;
   std::span<const std::string_view> cells_;
+  bool has_first_syntax_ = false;  // Whether the last split_row succeeded with syntax_.
 };
 
 }  // namespace spotps::data

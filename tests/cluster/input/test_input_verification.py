@@ -55,6 +55,17 @@ def test_plain_directory_with_an_unlistable_parent_is_read(storage, tmp_path, di
     assert "wrote 10 rows" in result.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/delta-table-with-unlistable-root.md")
+def test_iceberg_data_without_readable_metadata_is_refused(storage, tmp_path):
+    storage.put_object("/bucket/table/metadata/00001-5d1c.metadata.json", b"{}")
+    storage.put_object("/bucket/table/data/part", make_parquet_rows(tmp_path))
+    storage.select_request_fault = lambda request: "deny" if "metadata" in request.path else None
+    result = run_spotps("convert", "--data", "s3://bucket/table/data/", "--output",
+                        tmp_path / "out", check=False)
+    assert result.returncode == 1
+
+
 @pytest.mark.parametrize("marker, expected_text", [
     ("data/day=1/.hoodie_partition_metadata", "is a Hudi table"),
     ("data/day=1/.hoodie_partition_metadata.parquet", "is a Hudi table"),

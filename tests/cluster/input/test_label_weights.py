@@ -2,6 +2,7 @@
 
 import pytest
 
+import spotps
 from harness import run_spotps
 from test_input_consistency import train_on_text
 
@@ -95,6 +96,8 @@ def test_weights_without_evidence_are_no_features_for_a_model_without_weights(tm
     assert "may be LABEL:WEIGHT" in run_spotps(*arguments, check=False).stderr
     first, second = run_spotps(*arguments, "--weight-column=label").stdout.split()
     assert first == second
+    (examples,) = spotps.read_examples(tmp_path / "score.svm", unlabeled=True)
+    assert examples.keys.tolist() == [1, 2, 0, 2]
 
 
 def test_repeated_index_does_not_turn_first_features_into_labels(tmp_path):

@@ -131,6 +131,23 @@ TEST_F(QuotingTest, ReadsBackslashEscapes) {
               ElementsAre(make_query_row(1, "a\"\nb\\")));
 }
 
+TEST_F(QuotingTest, TheSampledEscapesDecideARowWithTwoReadings) {
+  const std::string text =
+      "label,query\n"
+      R"(1,"a\\b")"
+      "\n";
+  EXPECT_THAT(get_text_error(text), AllOf(HasSubstr("input:2: "), HasSubstr("--quoting double")));
+  EXPECT_EQ(read_text(text + R"(0,"55\" tv")").at(0), make_query_row(1, R"(a\b)"));
+  for (const char* row : {R"(0,"55"" tv")", R"(0,"C:\a")"}) {
+    EXPECT_EQ(read_text(text + row).at(0), make_query_row(1, R"(a\\b)")) << row;
+  }
+  const std::string pair =
+      "label,a,b\n"
+      R"(1,"\",",",\"")"
+      "\n";
+  EXPECT_EQ(read_text(pair + R"(0,"55\" tv",)").at(0).keys.at(0), get_csv_key("a", "\","));
+}
+
 TEST_F(HeaderTest, ANumberedCriteoHeaderIsNoRow) {
   const std::string row = make_criteo_row("0", "5", "0000000a", ',');
   for (const pb::LabelType label_type : {pb::LABEL_BINARY, pb::LABEL_IGNORED}) {
