@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/control_groups.h"
+#include "base/saturating.h"
 
 namespace spotps::base {
 namespace {
@@ -18,10 +19,6 @@ struct CgroupFiles {
 };
 constexpr CgroupFiles kVersion1Files{"memory.limit_in_bytes", "memory.usage_in_bytes", "total_"};
 constexpr CgroupFiles kVersion2Files{"memory.max", "memory.current", ""};
-
-uint64_t subtract_saturating(uint64_t minuend, uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
 
 uint64_t measure_cgroups(const std::string& root_directory) {
   uint64_t free_bytes = kUnlimitedBytes;

@@ -64,7 +64,10 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
                                                uint16_t bound_port) {
   server::ServerOptions options = arguments.server;
   options.checkpoint_interval = std::chrono::milliseconds(arguments.checkpoint_interval_ms);
-  options.set_heap_retention = set_heap_retention;
+  // Those limits count the heap's free blocks, which no trim releases between the rows.
+  options.set_heap_retention = [](bool is_retained) {
+    set_heap_retention(is_retained && !base::has_address_space_limit());
+  };
   options.convert_job_files = [thread_count = options.max_checkpoint_count](auto&&... parameters) {
     return migration::convert_job_files(parameters..., static_cast<int>(thread_count));
   };

@@ -80,7 +80,6 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
     case pb::Message::kHistoryRequest:
     case pb::Message::kControlRequest:
     case pb::Message::kDrainServerRequest:
-    case pb::Message::kLeaseRequest:
       return operators_.handle_request(connection, message);
     default:
       protocol::send_message(
@@ -235,6 +234,7 @@ void ActiveCoordinator::manage_replicas() {
   replicas_->tick();
   workers_.close_newest_sessions(replicas_->get_max_worker_count());
   workers_.set_pause_reason(replicas_->get_pause_reason());
+  workers_.set_max_run_count(replicas_->get_max_attempt_count());
 }
 
 // Missing peers alone prove nothing: they may be down. Either a standby hears them, or this

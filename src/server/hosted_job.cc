@@ -14,11 +14,13 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
                   pulls_.answer_ready_pulls();
                   storage_.continue_replay();
                 }),
-      storage_(context_, replicas_, job_directory, std::move(on_log_conflict)),
+      storage_(context_, replicas_, job_directory, std::move(on_log_conflict),
+               [this] { stages_.admit_stages(); }),
       catch_up_(context_, transport, replicas_),
       retained_pulls_(context.get_options().retained_pull_bytes),
       pulls_(context_, transport, replicas_, retained_pulls_),
-      stages_(context_, transport, replicas_, retained_pulls_, storage_.get_wal()),
+      stages_(context_, transport, replicas_, retained_pulls_, storage_.get_admission(),
+              storage_.get_wal()),
       snapshots_(context_, transport, replicas_),
       exports_(context_, transport, replicas_) {
   storage_.start_recovery();
@@ -82,7 +84,7 @@ pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   storage_.run_maintenance(disk_server_count);
   pulls_.check_all_pulls();
   retained_pulls_.drop_decided_attempts(log_);
-  stages_.drop_decided_attempts();
+  stages_.run_maintenance();
   snapshots_.release_idle_sessions();
   exports_.run_maintenance();
 
@@ -93,7 +95,8 @@ pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   replicas_.fill_report(report);
   catch_up_.fill_report(report);
   const WriteAheadLog& wal = storage_.get_wal();
-  report.set_staged_bytes(report.staged_bytes() + wal.get_queued_bytes());
+  report.set_staged_bytes(report.staged_bytes() + wal.get_queued_bytes() +
+                          stages_.count_waiting_bytes());
   storage_.fill_report(report);
   report.set_overloaded(report.staged_bytes() >
                             storage_.compute_staging_budget(report.staged_bytes()) ||

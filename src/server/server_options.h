@@ -68,6 +68,8 @@ struct ServerOptions {
   // starts only if wal_backlog_bytes are waiting.
   uint32_t wal_stream_count = 3;
   uint64_t wal_backlog_bytes = uint64_t{2} << 20;
+  // No write is admitted into this much of the free disk space.
+  uint64_t disk_margin_bytes = uint64_t{1} << 20;
   // The server reports overload while unapplied slices exceed this size.
   uint64_t staged_bytes_budget = uint64_t{2} << 30;
   // Pulled keys up to this total size are kept for the stages of their attempts.

@@ -29,6 +29,13 @@ class RowTable {
   // row_bytes is a positive multiple of 4. Results do not depend on salt.
   RowTable(MemoryPool& pool, size_t row_bytes, uint64_t salt);
 
+  // Returns about the most memory that each row of a large table takes.
+  static size_t estimate_row_memory(size_t row_bytes) {
+    const bool is_wide = row_bytes > OrderedHashMap::kMaxPayloadBytes;
+    const size_t payload_bytes = is_wide ? sizeof(std::byte*) : row_bytes;
+    return (OrderedHashMap::kHashBytes + payload_bytes) * 3 / 2 + (is_wide ? row_bytes : 0);
+  }
+
   size_t get_row_bytes() const { return row_bytes_; }
   // Of a hash or key that is followed by its row.
   size_t get_packed_row_bytes() const { return OrderedHashMap::kHashBytes + row_bytes_; }

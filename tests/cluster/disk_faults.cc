@@ -4,10 +4,13 @@
 // "out" takes 2 s, or 8 s for a part of a model; while it has one named "full", pwrite fails with
 // ENOSPC. With $JOB_DISK_BYTES, each job directory of a server behaves like a file system of that
 // size, which is shared by the data directories in one parent directory if $JOB_DISK_IS_SHARED is
-// set. While a file DATA_DIRECTORY.speed exists, it holds the megabytes per second that the server
+// set. With $JOB_DISK_IS_DEVICE, stat reports another device to each process.
+// While a file DATA_DIRECTORY.speed exists, it holds the megabytes per second that the server
 // with that data directory can write. Each fsync of a directory "out" writes the names that it
 // has made durable to "out.synced".
 
+#include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -83,6 +86,12 @@ extern "C" int statvfs(const char* path, struct statvfs* result) noexcept {
   const uint64_t free_bytes = get_free_bytes(path);
   *result = {.f_frsize = 1, .f_blocks = INT64_MAX, .f_bfree = free_bytes, .f_bavail = free_bytes};
   return 0;
+}
+
+extern "C" int stat(const char* path, struct stat* result) noexcept {
+  const int status = fstatat(AT_FDCWD, path, result, 0);
+  if (status == 0 && std::getenv("JOB_DISK_IS_DEVICE") != nullptr) result->st_dev = getpid();
+  return status;
 }
 
 extern "C" int fstatvfs(int /*descriptor*/, struct statvfs* result) noexcept {

@@ -59,8 +59,8 @@ void RandomFaults::draw_background_faults() {
         &RandomFaults::crash_all_machines, &RandomFaults::crash_during_disk_operation,
         &RandomFaults::pause_process, &RandomFaults::isolate_process, &RandomFaults::cut_link,
         &RandomFaults::lose_disk, &RandomFaults::lose_disk, &RandomFaults::hang_disk,
-        &RandomFaults::cut_store, &RandomFaults::degrade_machine,
-        &RandomFaults::inject_unit_fault}) {
+        &RandomFaults::cut_store, &RandomFaults::degrade_machine, &RandomFaults::inject_unit_fault,
+        &RandomFaults::exhaust_memory}) {
     if (simulator_.draw_boolean(0.5)) injections_.push_back(injection);
   }
   NetworkFaults& faults = cluster_.network.faults;
@@ -204,6 +204,16 @@ void RandomFaults::hang_disk() {
   simulator_.trace("hang the disk of " + process->get_name());
   process->set_background_blocked(true);
   schedule_undo([process] { process->set_background_blocked(false); });
+}
+
+// Below 96 MiB the grants stop, and below 24 MiB the stages wait too.
+void RandomFaults::exhaust_memory() {
+  Host& server = draw_host(cluster_.servers);
+  server.free_memory_bytes = simulator_.draw_integer(0, 7) << 24;
+  simulator_.trace(fmt::format("{} has {} bytes of memory", server.name, server.free_memory_bytes));
+  cluster_.submitter.accepts_shortage = true;
+  simulator_.schedule(simulator_.draw_duration(max_fault_duration_ / 200, max_fault_duration_),
+                      [&server] { server.free_memory_bytes = Host().free_memory_bytes; });
 }
 
 void RandomFaults::cut_store() {

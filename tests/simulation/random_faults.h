@@ -44,6 +44,7 @@ class RandomFaults {
   void swap_addresses();
   void rename_servers();
   void hang_disk();
+  void exhaust_memory();
   void cut_store();
   void degrade_machine();
   void inject_worker_fault();

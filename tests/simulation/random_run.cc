@@ -5,6 +5,8 @@
 namespace spotps::simulation {
 namespace {
 
+constexpr uint64_t kSufficientDiskBytes = uint64_t{8} << 20;
+
 // Thresholds are tiny, so that a short job checkpoints, truncates and splits many times.
 void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   const auto draw_power_of_two = [&simulator](int low_exponent, int high_exponent) {
@@ -29,6 +31,7 @@ void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   server.pull_group_fraction = log.group_fraction;
   log.max_batch_bytes = draw_power_of_two(5, 16);
   shape.disk_capacity_bytes = draw_power_of_two(12, 28);
+  server.disk_margin_bytes = 32 << 10;
 }
 
 ClusterShape draw_shape(Simulator& simulator, bool is_workers_only, uint64_t job_count) {
@@ -50,7 +53,20 @@ ClusterShape draw_shape(Simulator& simulator, bool is_workers_only, uint64_t job
     shape.coordinator_options.scheduler.run_time = shape.max_run_length * shape.compute_time;
   }
   draw_thresholds(simulator, shape);
+  // P4 is checked, and does not hold while a job is paused for disk space.
+  if (is_workers_only)
+    shape.disk_capacity_bytes = std::max(shape.disk_capacity_bytes, kSufficientDiskBytes);
   return shape;
+}
+
+// Doubles each disk until it suffices. A file takes a page for each chunk of about 128 bytes.
+void schedule_disk_growth(SimulatedCluster& cluster, Host& server) {
+  if (server.disk->get_capacity_bytes() >= kSufficientDiskBytes) return;
+  cluster.submitter.accepts_shortage = true;
+  cluster.simulator.schedule(cluster.simulator.draw_duration(100ms, 5s), [&] {
+    server.disk->add_capacity(server.disk->get_capacity_bytes());
+    schedule_disk_growth(cluster, server);
+  });
 }
 
 // Returns once the last job has been exported. Any other may be cancelled.
@@ -87,8 +103,7 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   }
   if (!is_workers_only && simulator.draw_boolean(0.3)) cluster.submitter.pause_probability = 0.05;
   simulator.trace(fmt::format("each disk has {} bytes", cluster.shape.disk_capacity_bytes));
-  // A server needs up to four times the size of its rows, which is about 10 KiB at most.
-  cluster.submitter.accepts_full_disk = cluster.shape.disk_capacity_bytes < 65536;
+  for (Host& server : cluster.servers) schedule_disk_growth(cluster, server);
   if (run_jobs(cluster, job_count) &&
       simulator.run_until([&faults] { return faults.has_stopped(); }, 1h)) {
     cluster.check_completion();

@@ -36,7 +36,10 @@ class SimulatedFile final : public base::File {
     RETURN_IF_ERROR(disk_.begin_modification());
     if (bytes.empty()) return {};
     disk_.account_write(bytes.size());
-    inode_->contents.resize(std::max(inode_->contents.size(), offset + bytes.size()));
+    if (offset + bytes.size() > inode_->contents.size()) {
+      inode_->contents.resize(offset + bytes.size());
+      disk_.check_capacity();
+    }
     std::memcpy(inode_->contents.data() + offset, bytes.data(), bytes.size());
     return {};
   }
@@ -123,6 +126,14 @@ Result<base::DiskSpace> SimulatedDisk::measure_disk_space(const std::string& dir
     if (get_parent(path) == directory) space.used_bytes += inode->contents.size();
   }
   return space;
+}
+
+void SimulatedDisk::check_capacity() {
+  uint64_t used_bytes = 0;
+  for (const auto& [path, inode] : entries_) used_bytes += inode ? inode->contents.size() : 0;
+  if (used_bytes <= capacity_bytes_) return;
+  simulator_.report_violation(
+      fmt::format("a server has written {} bytes to a disk of {}", used_bytes, capacity_bytes_));
 }
 
 Status SimulatedDisk::sync_directory(const std::string& path) {

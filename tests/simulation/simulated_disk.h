@@ -19,9 +19,14 @@ class SimulatedDisk final : public base::FileSystem {
   // Maps a path to its inode, or to null for a directory.
   using Entries = std::map<std::string, std::shared_ptr<Inode>>;
 
-  // capacity_bytes determines the reported free space only: writes beyond it succeed.
   SimulatedDisk(Simulator& simulator, uint64_t capacity_bytes)
       : simulator_(simulator), capacity_bytes_(capacity_bytes) {}
+
+  void add_capacity(uint64_t byte_count) { capacity_bytes_ += byte_count; }
+  uint64_t get_capacity_bytes() const { return capacity_bytes_; }
+
+  // Reports a violation if the files exceed the capacity.
+  void check_capacity();
 
   Result<std::unique_ptr<base::File>> open_file(const std::string& path,
                                                 base::OpenMode mode) override;
@@ -66,7 +71,7 @@ class SimulatedDisk final : public base::FileSystem {
   void tear_unsynced_writes(Inode& inode);
 
   Simulator& simulator_;
-  const uint64_t capacity_bytes_;
+  uint64_t capacity_bytes_;
   Entries entries_;
   Entries synced_entries_;
   std::vector<DirectoryChange> unsynced_changes_;

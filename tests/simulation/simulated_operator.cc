@@ -45,7 +45,7 @@ void SimulatedOperator::repeat_submission(const pb::JobSpec& spec) {
 
 bool SimulatedOperator::accepts_pause(const std::string& reason) const {
   return accepts_any_pause ||
-         (accepts_full_disk && reason.find("out of disk space") != std::string::npos);
+         (accepts_shortage && reason.find("the model does not fit") != std::string::npos);
 }
 
 std::optional<pb::JobReply> SimulatedOperator::wait_for_seal() {

@@ -36,7 +36,7 @@ class SimulatedOperator final : private net::TransportHandler {
   double cancel_probability = 0;
   // Unless this is set, a pause that the operator did not request is a violation.
   bool accepts_any_pause = false;
-  bool accepts_full_disk = false;  // The same, for pauses that name the disk space.
+  bool accepts_shortage = false;  // The same, for pauses that name disk space or memory.
   uint64_t pause_count = 0;
   std::set<uint64_t> cancelled_job_ids;  // From the time of the request.
   std::set<uint64_t> ended_job_ids;      // From the time of the reply.

@@ -41,7 +41,10 @@ ReplicaManager::ReplicaManager(CoordinatorContext& context, LogWriter& log, Serv
 
 void ReplicaManager::tick() {
   // Server IDs index one job's map.
-  if (!log_.is_job_open() || !has_shard_map(log_.get_pending_state())) lost_holders_.clear();
+  if (!log_.is_job_open() || !has_shard_map(log_.get_pending_state())) {
+    lost_holders_.clear();
+    max_attempt_count_ = SIZE_MAX;
+  }
   if (!log_.is_job_open()) return pause_reason_.clear();
   log_liveness_changes();
   if (!has_shard_map(log_.get_pending_state())) return make_first_map();
@@ -49,6 +52,7 @@ void ReplicaManager::tick() {
   if (update_lost_holders() ||
       context_.get_time_since(slow_check_time_) >= rpc::kHeartbeatInterval) {
     slow_check_time_ = context_.get_running_time();
+    update_attempt_limit();
     update_shares();
     update_speeds();
     replace_replicas();
@@ -358,7 +362,26 @@ bool ReplicaManager::has_unreachable_source(protocol::ServerId server_id) const 
   });
 }
 
+// Workers' reports lag behind the end of a shortage. A hung disk causes one too.
+bool ReplicaManager::lacks_capacity(const ServerHealth& server) const {
+  const std::chrono::milliseconds disk_stall(
+      std::max(server.report.sync_stall_ms(), server.report.checkpoint_stall_ms()));
+  return server.shortage_time && disk_stall < rpc::kNodeTimeout &&
+         context_.get_time_since(*server.shortage_time) < rpc::kNodeTimeout;
+}
+
+void ReplicaManager::update_attempt_limit() {
+  const std::vector<int> replica_counts = count_replicas();
+  max_attempt_count_ = SIZE_MAX;
+  for (protocol::ServerId server_id = 0; server_id < replica_counts.size(); ++server_id) {
+    const size_t count = servers_.get_servers()[server_id].report.resources().max_attempt_count();
+    if (replica_counts[server_id] > 0 && count > 0)
+      max_attempt_count_ = std::min(max_attempt_count_, count);
+  }
+}
+
 void ReplicaManager::update_shares() {
+  const bool is_shared = is_shortage_shared(servers_.get_servers());
   ServerFailureReports reports = workers_.collect_server_failure_reports();
   const std::vector<std::string> overload_reasons = list_overload_reasons();
   // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
@@ -380,13 +403,17 @@ void ReplicaManager::update_shares() {
     // replace it.
     const bool is_serving =
         log_.is_job_running() && server.liveness == Liveness::kLive && !server.is_silence_shared;
+    // Its replicas would only add to the load of the others.
+    const bool shares_shortage = is_shared && lacks_capacity(server);
     const bool is_blocking_sync = awaits_sync_only && server.liveness == Liveness::kLive &&
                                   disk_stall >= rpc::kReassignmentDeadline;
     observations.push_back(
         {.is_lost = server.liveness == Liveness::kLost,
          .is_punctual = delay < rpc::kLateHeartbeatDelay,
-         .is_blocking = is_blocking_sync || (is_serving && (is_late || is_overloaded)),
+         .is_blocking =
+             is_blocking_sync || (is_serving && (is_late || is_overloaded) && !shares_shortage),
          .is_delaying = is_serving && is_delaying,
+         .lacks_capacity = lacks_capacity(server),
          .cannot_copy = has_unreachable_source(server_id),
          .disk_stall = disk_stall});
   }
@@ -506,7 +533,7 @@ void ReplicaManager::append_change(pb::ShardMapChanged change) {
 
 // A move in progress, or the return of a lost server, may still make room.
 void ReplicaManager::pause_if_model_cannot_fit() {
-  const std::string description = describe_exhausted_server();
+  const std::string description = describe_exhausted_resource();
   if (description.empty() || !log_.is_job_running()) {
     sufficient_resources_time_ = unsettled_time_ = context_.get_running_time();
     return;
@@ -519,13 +546,17 @@ void ReplicaManager::pause_if_model_cannot_fit() {
     return;
   }
   sufficient_resources_time_ = unsettled_time_ = context_.get_running_time();
-  log_.pause_job(
-      fmt::format("the model does not fit: {}, and no other server has room for its replicas; "
-                  "add servers or restart them on larger machines",
-                  description));
+  log_.pause_job(fmt::format(
+      "the model does not fit: {}; add servers or restart them on larger machines", description));
 }
 
-std::string ReplicaManager::describe_exhausted_server() const {
+std::string ReplicaManager::describe_exhausted_resource() const {
+  const protocol::JobState& state = log_.get_pending_state();
+  if (state.get_min_clock() == protocol::kLoadClock) {
+    std::string description =
+        describe_oversized_initial_model(state.get_spec(), servers_.get_servers());
+    if (!description.empty()) return description;
+  }
   const std::vector<int> replica_counts = count_replicas();
   for (protocol::ServerId server_id = 0; server_id < replica_counts.size(); ++server_id) {
     const ServerHealth& server = servers_.get_servers()[server_id];
@@ -559,7 +590,12 @@ std::vector<std::string> ReplicaManager::list_overload_reasons() const {
     if (replica_counts[server_id] == 0) continue;
     const pb::ServerReport& report = servers_.get_servers()[server_id].report;
     const std::string& name = get_map().servers(server_id).name();
-    if (report.overloaded()) {
+    const std::string& scarce_resource = report.resources().scarce_resource();
+    if (report.overloaded() && !scarce_resource.empty()) {
+      reasons[server_id] =
+          fmt::format("waiting for server {0}, which is short of {1}; add servers or {1}", name,
+                      scarce_resource);
+    } else if (report.overloaded()) {
       reasons[server_id] = fmt::format(
           "waiting for overloaded server {}, whose write-ahead log or staging memory ({} MiB used) "
           "is full",
@@ -593,7 +629,7 @@ std::string ReplicaManager::find_pause_reason() const {
     return fmt::format("waiting for lost server {} ({}): {}", get_map().servers(server_id).name(),
                        servers_.get_servers()[server_id].last_error, cause);
   }
-  if (std::string description = describe_exhausted_server(); !description.empty())
+  if (std::string description = describe_exhausted_resource(); !description.empty())
     return description;
   for (std::string& reason : list_overload_reasons()) {
     if (!reason.empty()) return std::move(reason);

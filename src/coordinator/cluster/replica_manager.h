@@ -23,6 +23,9 @@ class ReplicaManager {
   // Returns why no unit can be granted, with actual and required counts; empty if one can.
   const std::string& get_pause_reason() const { return pause_reason_; }
 
+  // Returns the number of attempts for which every server with a replica has memory and disk space.
+  size_t get_max_attempt_count() const { return max_attempt_count_; }
+
   // Counts the shards that no live server has intact, and names the servers whose disks can bring
   // them back. Empty if there are none.
   std::string describe_lost_shards() const;
@@ -61,6 +64,8 @@ class ReplicaManager {
 
   void log_liveness_changes();
   void make_first_map();
+  bool lacks_capacity(const ServerHealth& server) const;
+  void update_attempt_limit();
   void update_shares();
   void update_speeds();
   bool update_lost_holders();
@@ -68,7 +73,7 @@ class ReplicaManager {
   void rebalance_replicas();
   void append_change(pb::ShardMapChanged change);
   void pause_if_model_cannot_fit();
-  std::string describe_exhausted_server() const;
+  std::string describe_exhausted_resource() const;
   std::vector<std::string> list_overload_reasons() const;
   std::string find_pause_reason() const;
   protocol::LogIndex find_truncation_limit() const;
@@ -84,6 +89,7 @@ class ReplicaManager {
   uint64_t first_rebalanced_version_ = 0;
   uint64_t last_rebalanced_version_ = 0;
   std::string pause_reason_;
+  size_t max_attempt_count_ = SIZE_MAX;
   std::set<protocol::ServerId> logged_losses_;
   std::map<protocol::ServerId, std::string> last_errors_;
   std::set<protocol::ServerId> lost_holders_;

@@ -80,6 +80,8 @@ void ServerMonitor::record_contact(protocol::ServerId server_id) {
 void ServerMonitor::record_report(protocol::ServerId server_id, const pb::ServerReport& report) {
   pb::ServerReport& latest_report = servers_[server_id].report;
   if (report.received_index() >= latest_report.received_index()) latest_report = report;
+  if (report.overloaded() && !report.resources().scarce_resource().empty())
+    servers_[server_id].shortage_time = context_.get_running_time();
 }
 
 void ServerMonitor::record_exit(protocol::ServerId server_id, const std::string& error) {

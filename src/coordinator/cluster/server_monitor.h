@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -22,7 +23,9 @@ struct ServerHealth {
   bool is_suspected = false;
   bool is_silence_shared = false;  // It and a server of another machine fell silent together.
   base::Duration silence_duration{};
-  base::Duration log_delay{};      // For how long it has not reported some durable batch.
+  base::Duration log_delay{};  // For how long it has not reported some durable batch.
+  // When it last reported an overload with a scarce resource.
+  std::optional<base::TimePoint> shortage_time;
   pb::ServerReport report;         // The latest of its current incarnation; empty before the first.
   uint32_t descriptor_limit = 0;   // 0 if unknown.
   uint64_t file_system_id = 0;     // The same.

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "net/connection_limits.h"
+#include "protocol/row_layout.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -70,6 +71,15 @@ bool is_on_full_disk(std::span<const ServerHealth> servers, const ServerHealth& 
          });
 }
 
+bool is_shortage_shared(std::span<const ServerHealth> servers) {
+  int majority = 0;
+  for (const ServerHealth& server : servers) {
+    if (server.liveness != Liveness::kLive) continue;
+    majority += server.report.resources().scarce_resource().empty() ? -1 : 1;
+  }
+  return majority >= 0;
+}
+
 std::string describe_requirement(std::span<const ServerHealth> servers, double replica_count) {
   const ReplicaSize size = estimate_replica_size(servers);
   int memory_majority = 0;
@@ -85,6 +95,33 @@ std::string describe_requirement(std::span<const ServerHealth> servers, double r
   return fmt::format("{} MiB of {}",
                      (static_cast<uint64_t>(replica_count * replica_bytes) >> 20) + 1,
                      memory_majority >= 0 ? "memory" : "disk space");
+}
+
+std::string describe_oversized_initial_model(const pb::JobSpec& spec,
+                                             std::span<const ServerHealth> servers) {
+  // The size in checkpoints, which is a lower bound for the size in memory.
+  double required_bytes = 0;
+  for (const pb::TableSpec& table : spec.tables()) {
+    const auto row_count = spec.initial_row_counts().find(table.name());
+    if (row_count == spec.initial_row_counts().end()) continue;
+    required_bytes += static_cast<double>(row_count->second) * protocol::kReplicaCount *
+                      (sizeof(uint64_t) + protocol::make_row_layout(table).row_bytes);
+  }
+  double memory_bytes = 0;
+  double disk_bytes = 0;
+  for (const ServerHealth& server : servers) {
+    if (!server.report.has_resources()) return {};
+    memory_bytes += static_cast<double>(server.report.resources().memory_capacity_bytes());
+    disk_bytes += static_cast<double>(server.report.resources().disk_capacity_bytes());
+  }
+  const double available_bytes = std::min(memory_bytes, disk_bytes);
+  if (required_bytes <= available_bytes) return {};
+  constexpr double kMebibyte = 1 << 20;
+  return fmt::format(
+      "the replicas of the initial model need at least {:.0f} MiB of {}, but the {} servers have "
+      "room for {:.0f} MiB",
+      required_bytes / kMebibyte, memory_bytes < disk_bytes ? "memory" : "disk space",
+      servers.size(), available_bytes / kMebibyte);
 }
 
 uint32_t find_common_descriptor_limit(std::span<const ServerHealth> servers) {

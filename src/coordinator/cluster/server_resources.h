@@ -30,9 +30,17 @@ double count_fitting_replicas(const pb::ServerResources& resources, ReplicaSize 
 // Returns whether server, or a live one that shares its free space, is out of disk space.
 bool is_on_full_disk(std::span<const ServerHealth> servers, const ServerHealth& server);
 
+// Returns whether at least half of the live servers have a scarce resource.
+bool is_shortage_shared(std::span<const ServerHealth> servers);
+
 // Returns, for example, "1200 MiB of memory": what replica_count replicas need of the resource that
 // limits most of the live servers.
 std::string describe_requirement(std::span<const ServerHealth> servers, double replica_count);
+
+// Returns why the rows of spec's initial model exceed what all servers together have room for, with
+// both sizes. Empty if they may fit, or if a server has not reported its resources.
+std::string describe_oversized_initial_model(const pb::JobSpec& spec,
+                                             std::span<const ServerHealth> servers);
 
 // Returns the highest limit on file descriptors that half of the live servers, and at least two,
 // reach. Every worker connects to every server that has a replica.

@@ -160,6 +160,7 @@ void ShareController::record_disk_stalls(std::span<const ServerObservation> obse
 double ShareController::compute_blame_weight(const pb::ShardMap& map,
                                              std::span<const ServerObservation> observations,
                                              protocol::ServerId server_id) const {
+  if (observations[server_id].lacks_capacity) return 0;
   const Server& server = servers_[server_id];
   // Workers' reports lag behind the end of a stall.
   if (server.max_disk_stall == kZero || update_time_ - server.disk_stall_time >= rpc::kNodeTimeout)
@@ -193,7 +194,7 @@ bool ShareController::detect_intermittent_fault(Server& server,
                                                 const Interval& interval,
                                                 double blame_weight) const {
   const bool is_comparable = interval.is_fully_synced && interval.has_enough_healthy_machines;
-  const bool is_delaying = is_comparable && observation.is_delaying;
+  const bool is_delaying = is_comparable && observation.is_delaying && !observation.lacks_capacity;
   server.delay_duration =
       std::max(kZero, server.delay_duration + (is_delaying ? 1 : -1) * interval.duration);
   if (is_comparable && !observation.is_punctual && blame_weight == 1)

@@ -20,6 +20,8 @@ struct ServerObservation {
   bool is_blocking = false;
   // The same wait, for a minority of the workers or more: packet loss delays only some at a time.
   bool is_delaying = false;
+  // The size of its memory or disk explains why it blocks the job, and its disk is not stalled.
+  bool lacks_capacity = false;
   // It finds no source for a replica, although that shard has a synced replica on a live server.
   bool cannot_copy = false;
   base::Duration disk_stall{};  // The age of its oldest unfinished WAL write.
@@ -35,6 +37,7 @@ struct ServerObservation {
 // raised the rate. If it delays workers and also stalls, which a queue does not explain, it loses
 // its whole share, on the same condition or if the rate has dropped. A disk that stalls no worse
 // than most have recently done, as during checkpoints, gets the longer timeout of a shared silence.
+// A lack of capacity is no fault: it costs at most a quarter of the share at a time.
 // See journal/degraded-servers.md. Performs no I/O.
 class ShareController {
  public:

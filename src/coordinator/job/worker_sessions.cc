@@ -182,6 +182,7 @@ void WorkerSessions::flush_effects() {
   scheduler_->set_pause_reason(is_training_delayed && pause_reason_.empty()
                                    ? "the submitter is reading the initial model for the validation"
                                    : pause_reason_);
+  scheduler_->set_max_run_count(max_run_count_);
   SchedulerEffects effects = scheduler_->take_effects(context_.get_running_time());
   for (std::span<const protocol::AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxAbortedAttemptsPerRecord));

@@ -38,6 +38,7 @@ class WorkerSessions {
 
   // No unit is granted while the reason is not empty.
   void set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
+  void set_max_run_count(size_t count) { max_run_count_ = count; }
   // See StatusRequest.training_delay_ms.
   void delay_training(base::Duration duration);
 
@@ -115,6 +116,7 @@ class WorkerSessions {
   uint64_t map_revision_ = 1;  // Also counts changes of synced flags.
 
   std::string pause_reason_;
+  size_t max_run_count_ = SIZE_MAX;
   base::TimePoint training_delay_end_time_;
 
   UsageMeter usage_meter_;

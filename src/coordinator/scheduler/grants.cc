@@ -155,7 +155,7 @@ Constraint Scheduler::grant_unassigned_units() {
 
 // Returns nullopt if a new run of these units may start.
 std::optional<Constraint> Scheduler::find_constraint(UnitRange units) const {
-  if (!pause_reason_.empty()) return Constraint::kServers;
+  if (!pause_reason_.empty() || runs_.size() >= max_run_count_) return Constraint::kServers;
   if (protocol::get_required_min_clock(numbering_.get_unit(units.begin).clock, staleness_bound_,
                                        training_clock_count_) > min_clock_) {
     return Constraint::kWindow;

@@ -88,6 +88,8 @@ class Scheduler {
 
   // Grants only backup attempts while reason, the status's wait_reason, is not empty.
   void set_pause_reason(std::string reason);
+  // The same while this many runs are in flight: the servers have no space for more updates.
+  void set_max_run_count(size_t count) { max_run_count_ = count; }
 
   void tick(base::TimePoint now);
 
@@ -392,6 +394,7 @@ class Scheduler {
   Constraint grant_constraint_ = Constraint::kWorkers;  // What ended the last round of grants.
   UtilizationMeter utilization_;
   std::string pause_reason_;
+  size_t max_run_count_ = SIZE_MAX;
   bool has_failed_ = false;
   SchedulerEffects effects_;
   pb::JobCounters counters_;

@@ -38,6 +38,7 @@ void CatchUp::run_round() {
     stalled_shards.push_back(shard);
     start_transfer(replica);
     const std::optional<protocol::ServerId> source = find_source(*replica);
+    if (source) replica->set_incoming_bytes(get_source_bytes(*replica, *source));
     if (source && (!transfers_.empty() || has_memory_for_transfer(*replica, *source))) continue;
     const auto previous = previous_times.find(shard);
     sourceless_times_[shard] = previous == previous_times.end() ? context_.now() : previous->second;
@@ -116,7 +117,7 @@ uint64_t CatchUp::get_source_bytes(const Replica& replica, protocol::ServerId so
 bool CatchUp::has_memory_for_transfer(const Replica& replica, protocol::ServerId source) const {
   uint64_t row_bytes = get_source_bytes(replica, source);
   for (const auto& [shard, transfer] : transfers_) row_bytes += transfer->memory_bytes;
-  return replicas_.get_memory().can_install(row_bytes);
+  return replicas_.get_memory().can_allocate(row_bytes);
 }
 
 void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {

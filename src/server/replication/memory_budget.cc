@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/saturating.h"
+
 namespace spotps::server {
 namespace {
 
@@ -12,12 +14,12 @@ constexpr uint64_t kMaxReserveBytes = uint64_t{1} << 30;
 
 }  // namespace
 
-void MemoryBudget::measure_free_memory() {
+void MemoryBudget::measure_free_memory(uint64_t required_bytes) {
   if (std::exchange(is_measuring_, true)) return;
   const auto limit_bytes = std::make_shared<uint64_t>();
   context_.run_in_background(
       [&options = context_.get_options(), pool = pool_, limit_bytes,
-       is_low = get_free_bytes() < 2 * get_reserve_bytes()] {
+       is_low = get_grantable_buffer_bytes() < 2 * get_reserve_bytes() + required_bytes] {
         *limit_bytes = pool->get_total_bytes();
         *limit_bytes += options.measure_free_memory(/*trims_heap=*/is_low);
         return Status();
@@ -46,12 +48,20 @@ void MemoryBudget::replenish_pool() {
 }
 
 uint64_t MemoryBudget::get_free_bytes() const {
-  return get_limit_bytes() - std::min<uint64_t>(get_limit_bytes(), pool_->get_used_bytes());
+  return base::subtract_saturating(get_limit_bytes(), pool_->get_used_bytes());
+}
+
+uint64_t MemoryBudget::get_grantable_bytes() const {
+  return base::subtract_saturating(get_free_bytes(), get_reserve_bytes());
+}
+
+uint64_t MemoryBudget::get_grantable_buffer_bytes() const {
+  return base::subtract_saturating(get_limit_bytes(),
+                                   pool_->get_total_bytes() + get_reserve_bytes() / 2);
 }
 
 uint64_t MemoryBudget::compute_capacity_bytes(uint64_t staged_bytes) const {
-  const uint64_t limit_bytes = get_limit_bytes() + staged_bytes;
-  return limit_bytes - std::min(limit_bytes, get_reserve_bytes());
+  return base::subtract_saturating(get_limit_bytes() + staged_bytes, get_reserve_bytes());
 }
 
 uint64_t MemoryBudget::compute_catch_up_budget(uint64_t staged_bytes,

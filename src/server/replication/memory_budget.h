@@ -14,8 +14,9 @@ class MemoryBudget {
   MemoryBudget(NodeContext& context, std::shared_ptr<table::MemoryPool> pool)
       : context_(context), pool_(std::move(pool)) {}
 
-  // Starts a measurement, unless one is running. Call it periodically.
-  void measure_free_memory();
+  // Starts a measurement, unless one is running. Call it periodically. If required_bytes may be
+  // missing, the heap first returns its free pages.
+  void measure_free_memory(uint64_t required_bytes);
   bool has_measurement() const { return limit_bytes_.has_value(); }
 
   // Has the pool allocate its missing spare slabs in the background.
@@ -34,9 +35,16 @@ class MemoryBudget {
   // While true, the server asks for no more work.
   bool is_exhausted() const { return get_free_bytes() < get_reserve_bytes(); }
 
-  // Catching up releases staged slices, so it may use most of the reserve.
-  bool can_install(uint64_t row_bytes) const {
-    return get_free_bytes() >= row_bytes + get_reserve_bytes() / 4;
+  // What attempts that are still to be granted may take.
+  uint64_t get_grantable_bytes() const;
+  // The same for their buffers alone, which cannot use the pool's unused extents. They may use half
+  // of the reserve, because the pool keeps its size after replicas have moved away.
+  uint64_t get_grantable_buffer_bytes() const;
+
+  // Work that is granted, and catching up, which releases staged slices, may use most of the
+  // reserve.
+  bool can_allocate(uint64_t byte_count) const {
+    return get_free_bytes() >= byte_count + get_reserve_bytes() / 4;
   }
 
  private:

@@ -54,6 +54,10 @@ class Replica {
   bool has_next_batch() const;
   void set_lacks_slice(bool lacks_slice) { lacks_slice_ = lacks_slice; }
 
+  // The size of the rows that it is about to copy from another server, or 0.
+  uint64_t get_incoming_bytes() const { return is_stalled() ? incoming_bytes_ : 0; }
+  void set_incoming_bytes(uint64_t byte_count) { incoming_bytes_ = byte_count; }
+
   // Records that round is queued on the executor.
   void record_round(const ApplyRound& round);
 
@@ -79,6 +83,7 @@ class Replica {
   bool is_recovering_ = false;
   bool is_loading_ = false;
   bool lacks_slice_ = false;
+  uint64_t incoming_bytes_ = 0;
   // For each segment, the checkpoint index that includes all its applied slices.
   absl::btree_map<SegmentNumber, protocol::LogIndex> applied_segments_;
 };

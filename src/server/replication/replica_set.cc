@@ -181,7 +181,9 @@ void ReplicaSet::add_stage_with_stalled_replicas(protocol::AttemptId attempt_id,
     parts.back().push_back(std::move(stalled_slices[index]));
   }
   for (std::vector<protocol::Slice>& slices : parts) {
-    staged_.add_stage(attempt_id, {std::make_shared<Stage>(std::move(slices)), added.segment});
+    const auto stage = std::make_shared<Stage>(std::move(slices));
+    if (&slices == &parts.front()) stage->reservation = added.stage->reservation;
+    staged_.add_stage(attempt_id, {stage, added.segment});
   }
 }
 

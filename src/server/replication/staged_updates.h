@@ -18,6 +18,7 @@ struct Stage {
   std::vector<protocol::Slice> slices;    // In ascending order of shard.
   std::vector<protocol::ShardId> shards;  // The shard of each slice.
   uint64_t byte_count = 0;
+  std::shared_ptr<void> reservation;  // See StageAdmission. It ends once the stage is applied.
 };
 
 struct DurableStage {

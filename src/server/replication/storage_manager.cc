@@ -5,27 +5,21 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/saturating.h"
 #include "protocol/shard_map.h"
 #include "server/job_directories.h"
 
 namespace spotps::server {
-namespace {
-
-uint64_t get_checkpoint_bytes(const Replica& replica) {
-  return replica.get_executor()->get_sizes().packed_bytes;
-}
-
-}  // namespace
 
 StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
                                const std::string& job_directory,
-                               std::function<void(Status)> on_log_conflict)
+                               std::function<void(Status)> on_log_conflict, base::Task on_measured)
     : context_(context),
       replicas_(replicas),
       job_directory_(job_directory),
       on_log_conflict_(std::move(on_log_conflict)),
-      wal_(context, disk_budget_, job_directory,
-           replicas.get_log().get_state().get_spec().job_id()),
+      on_measured_(std::move(on_measured)),
+      wal_(context, job_directory, replicas.get_log().get_state().get_spec().job_id()),
       checkpoints_(context.get_file_system(), job_directory,
                    replicas.get_log().get_state().get_spec().job_id()),
       start_time_(context.now()) {}
@@ -33,6 +27,7 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
 void StorageManager::start_recovery() {
   // The buffers of the recovery would fragment the heap between the rows.
   context_.get_options().set_heap_retention(false);
+  replicas_.get_memory().measure_free_memory(/*required_bytes=*/0);
   const auto& convert_files = context_.get_options().convert_job_files;
   std::vector<protocol::ShardId> shards;
   for (const auto& [shard, replica] : replicas_.get_replicas()) shards.push_back(shard);
@@ -64,6 +59,7 @@ void StorageManager::open_files() {
         has_found_foreign_files_ = !std::ranges::all_of(
             *shards, [&](protocol::ShardId shard) { return is_recovering(shard); });
         are_checkpoints_listed_ = true;
+        measure_capacity();
         start_operations();
       });
 }
@@ -126,7 +122,7 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
 void StorageManager::run_maintenance(uint32_t disk_server_count) {
   disk_server_count_ = disk_server_count;
   measure_capacity();
-  replicas_.get_memory().measure_free_memory();
+  replicas_.get_memory().measure_free_memory(admission_.estimate_attempt_bytes());
   release_wal_segments();
   start_operations();
 }
@@ -167,7 +163,9 @@ uint64_t StorageManager::compute_staging_budget(uint64_t staged_bytes) const {
 }
 
 void StorageManager::fill_report(pb::ServerReport& report) const {
-  base::Duration checkpoint_stall{};
+  // Checkpoints wait for the measurement of the disk too.
+  base::Duration checkpoint_stall =
+      context_.now() - measurement_start_time_.value_or(context_.now());
   for (const auto& [shard, write] : checkpoint_writes_) {
     checkpoint_stall = std::max(checkpoint_stall, context_.now() - write.progress_time);
   }
@@ -175,20 +173,35 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
   const MemoryBudget& memory = replicas_.get_memory();
   if (!free_disk_bytes_ || !memory.has_measurement()) return;
   pb::ServerResources& resources = *report.mutable_resources() = replicas_.measure_replica_size();
-  resources.set_memory_capacity_bytes(memory.compute_capacity_bytes(report.staged_bytes()));
-  resources.set_disk_capacity_bytes(max_row_bytes_);
+  resources.set_memory_capacity_bytes(base::subtract_saturating(
+      memory.compute_capacity_bytes(report.staged_bytes()), admission_.estimate_attempt_bytes()));
+  resources.set_disk_capacity_bytes(limits_.max_row_bytes);
   resources.set_free_memory_bytes(memory.get_free_bytes());
   resources.set_free_disk_bytes(*free_disk_bytes_);
-  if (row_bytes_ > max_row_bytes_ || disk_budget_.is_exhausted())
-    resources.set_exhausted_resource("disk space");
-  if (memory.is_exhausted()) resources.set_exhausted_resource("memory");
-  if (disk_budget_.is_exhausted() && context_.now() - sufficient_space_time_ >= rpc::kReplyTimeout)
-    report_full_shared_disk(report);
+  resources.set_max_attempt_count(admission_.count_fitting_attempts(limits_.max_undecided_bytes));
+  const std::string_view awaited_resource = admission_.get_awaited_resource();
+  if (limits_.is_limited_by_capacity) resources.set_scarce_resource(std::string(kDiskResource));
+  if (!awaited_resource.empty()) resources.set_scarce_resource(std::string(awaited_resource));
+  if (row_bytes_ > limits_.max_row_bytes || is_disk_exhausted())
+    resources.set_exhausted_resource(std::string(kDiskResource));
+  if (memory.is_exhausted() || (awaited_resource == kMemoryResource &&
+                                admission_.get_wait_duration() >= rpc::kNodeTimeout)) {
+    resources.set_exhausted_resource(std::string(kMemoryResource));
+    // Has the coordinator move replicas away.
+    resources.set_memory_capacity_bytes(
+        std::min(resources.memory_capacity_bytes(), report.table_bytes()));
+  }
+  if (is_disk_exhausted() && context_.now() - sufficient_space_time_ >= rpc::kReplyTimeout)
+    report_full_disk(report);
+}
+
+bool StorageManager::is_stage_waiting_for_disk() const {
+  return admission_.get_awaited_resource() == kDiskResource;
 }
 
 // Has the coordinator move replicas away, also those that cannot be synced without a checkpoint.
-void StorageManager::report_full_shared_disk(pb::ServerReport& report) const {
-  report.mutable_resources()->set_disk_capacity_bytes(std::min(row_bytes_, max_row_bytes_));
+void StorageManager::report_full_disk(pb::ServerReport& report) const {
+  report.mutable_resources()->set_disk_capacity_bytes(std::min(row_bytes_, limits_.max_row_bytes));
   std::set stalled_shards(report.stalled_shards().begin(), report.stalled_shards().end());
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     if (replica->is_awaiting_sync() && !replica->has_durable_join()) stalled_shards.insert(shard);
@@ -197,7 +210,8 @@ void StorageManager::report_full_shared_disk(pb::ServerReport& report) const {
 }
 
 void StorageManager::measure_capacity() {
-  if (!are_checkpoints_listed_ || std::exchange(is_measuring_capacity_, true)) return;
+  if (!are_checkpoints_listed_ || measurement_start_time_) return;
+  measurement_start_time_ = context_.now();
   disk_budget_.start_measurement();
   const auto space = std::make_shared<base::DiskSpace>();
   context_.run_in_background(
@@ -206,37 +220,52 @@ void StorageManager::measure_capacity() {
         return {};
       },
       [this, space] {
+        const bool is_first = !free_disk_bytes_;
         capacity_bytes_ = space->used_bytes + space->free_bytes;
         free_disk_bytes_ = space->free_bytes;
         file_bytes_ = space->used_bytes;
-        is_measuring_capacity_ = false;
+        measurement_start_time_.reset();
         disk_budget_.finish_measurement(space->free_bytes, disk_server_count_);
-        if (!disk_budget_.is_exhausted()) sufficient_space_time_ = context_.now();
-        if (wal_.is_waiting_for_space()) wal_.start_writes();
+        if (!is_disk_exhausted()) sufficient_space_time_ = context_.now();
+        if (is_first) release_wal_segments();
+        on_measured_();
       });
 }
 
-WalLimits StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
+// The first record and each table's last chunk take a page more.
+uint64_t StorageManager::estimate_file_bytes(const Replica& replica) const {
+  const ShardExecutor::Sizes sizes = replica.get_executor()->get_sizes();
+  const uint64_t table_count =
+      std::min<uint64_t>(sizes.row_count, replicas_.get_schema()->get_table_count());
+  return add_chunk_padding(sizes.packed_bytes, context_.get_options().snapshot_chunk_bytes) +
+         (table_count + 2) * base::kPageBytes;
+}
+
+void StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
   StorageSizes sizes{.undecided_wal_bytes = undecided_wal_bytes, .capacity_bytes = capacity_bytes_};
   sizes.other_server_bytes =
       free_disk_bytes_.value_or(0) / disk_server_count_ * (disk_server_count_ - 1);
-  std::map<protocol::ShardId, uint64_t> shard_sizes;
+  // Until the recovery ends, only the files tell how large the checkpoints may be.
+  const uint64_t growth_bytes =
+      admission_.get_reserved_disk_bytes() + (is_recovered() ? 0 : file_bytes_);
+  std::map<protocol::ShardId, uint64_t> file_sizes;
+  row_bytes_ = 0;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    const uint64_t shard_bytes = shard_sizes[shard] = get_checkpoint_bytes(*replica);
+    const uint64_t packed_bytes = replica->get_executor()->get_sizes().packed_bytes;
+    const uint64_t shard_bytes = std::max(packed_bytes, replica->get_incoming_bytes());
+    file_sizes[shard] = std::max(shard_bytes, estimate_file_bytes(*replica));
+    row_bytes_ += packed_bytes;
     sizes.row_bytes += shard_bytes;
     sizes.max_shard_bytes = std::max(sizes.max_shard_bytes, shard_bytes);
   }
-  disk_budget_.set_shard_sizes(shard_sizes);
-  const WalLimits limits = compute_wal_limits(context_.get_options(), sizes);
-  row_bytes_ = sizes.row_bytes;
-  max_row_bytes_ = limits.max_row_bytes;
-  if (limits.is_limited_by_capacity && !std::exchange(has_logged_low_capacity_, true)) {
+  disk_budget_.set_shard_sizes(std::move(file_sizes), growth_bytes);
+  limits_ = compute_wal_limits(context_.get_options(), sizes);
+  if (limits_.is_limited_by_capacity && !std::exchange(has_logged_low_capacity_, true)) {
     spdlog::warn(
         "{} has only {} MiB of disk space for {} MiB of rows; checkpoints will be more frequent, "
         "which can slow the job",
         job_directory_, (capacity_bytes_ - sizes.other_server_bytes) >> 20, sizes.row_bytes >> 20);
   }
-  return limits;
 }
 
 void StorageManager::release_wal_segments() {
@@ -257,12 +286,15 @@ void StorageManager::release_wal_segments() {
   segments.insert(foreign_segments_.begin(), foreign_segments_.end());
   const uint64_t retained_bytes = wal_.count_closed_bytes(segments);
 
-  const WalLimits limits = update_wal_limits(retained_bytes - committed_bytes);
-  select_wal_due_shards(applied_bytes, limits.checkpoint_bytes);
+  update_wal_limits(retained_bytes - committed_bytes);
+  select_wal_due_shards(applied_bytes, limits_.checkpoint_bytes);
   is_overloaded_ =
-      applied_bytes > limits.max_applied_bytes || committed_bytes > limits.max_committed_bytes;
-  wal_.limit_spare_bytes(std::max(limits.max_applied_bytes, retained_bytes) - retained_bytes);
-  wal_.set_segment_bytes(limits.segment_bytes);
+      applied_bytes > limits_.max_applied_bytes || committed_bytes > limits_.max_committed_bytes;
+  // The disk budget counts spare files as used space.
+  const bool needs_space = is_stage_waiting_for_disk() || disk_budget_.is_exhausted();
+  wal_.limit_spare_bytes(
+      needs_space ? 0 : base::subtract_saturating(limits_.max_applied_bytes, retained_bytes));
+  wal_.set_segment_bytes(limits_.segment_bytes);
   wal_.release_segments(segments);
 }
 
@@ -301,24 +333,21 @@ void StorageManager::start_operations() {
       remove_checkpoint(shard);
     }
   }
-  while (can_start_operation()) {
-    std::shared_ptr<Replica> replica = select_replica_to_checkpoint();
-    if (!replica ||
-        !disk_budget_.try_start_checkpoint(replica->get_shard(), get_checkpoint_bytes(*replica)))
-      break;
-    start_checkpoint(std::move(replica));
-  }
+  start_due_checkpoints();
 }
 
-std::shared_ptr<Replica> StorageManager::select_replica_to_checkpoint() const {
-  std::shared_ptr<Replica> selected;
+void StorageManager::start_due_checkpoints() {
+  std::vector<std::shared_ptr<Replica>> due_replicas;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    if (busy_shards_.contains(shard) || !is_checkpoint_due(*replica)) continue;
-    if (!selected || replica->get_checkpoint_index() < selected->get_checkpoint_index()) {
-      selected = replica;
-    }
+    if (!busy_shards_.contains(shard) && is_checkpoint_due(*replica))
+      due_replicas.push_back(replica);
   }
-  return selected;
+  std::ranges::stable_sort(due_replicas, {}, &Replica::get_checkpoint_index);
+  for (std::shared_ptr<Replica>& replica : due_replicas) {
+    if (!can_start_operation() || checkpoint_writes_.size() >= limits_.max_checkpoint_count) return;
+    if (disk_budget_.try_start_checkpoint(replica->get_shard(), estimate_file_bytes(*replica)))
+      start_checkpoint(std::move(replica));
+  }
 }
 
 bool StorageManager::is_checkpoint_due(const Replica& replica) const {
@@ -328,7 +357,7 @@ bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   if (replica.is_awaiting_sync() && !replica.has_durable_join()) return true;
   // After the seal nothing grows, and the export needs the disk.
   if (replicas_.get_log().get_state().get_phase() != pb::PHASE_RUNNING) return false;
-  if (wal_.is_waiting_for_space()) {
+  if (is_stage_waiting_for_disk()) {
     SegmentSet segments;
     replica.collect_applied_segments(segments);
     if (!segments.empty()) return true;
@@ -356,7 +385,8 @@ void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
         if (!verify_position(*position)) return;
         replica->record_checkpoint(position->index);
         replicas_.install_rows(*replica, rows, *position);
-        disk_budget_.record_checkpoint_file(shard, get_checkpoint_bytes(*replica));
+        disk_budget_.record_checkpoint_file(shard, estimate_file_bytes(*replica),
+                                            /*keeps_spare=*/false);
         finish_operation(shard);
       });
 }
@@ -406,12 +436,16 @@ void StorageManager::read_next_chunk(CheckpointWrite& write) {
 
 void StorageManager::write_chunk(CheckpointWrite& write, const ShardScan::Chunk& chunk) {
   const protocol::ShardId shard = write.replica->get_shard();
+  const bool keeps_spare = !limits_.is_limited_by_capacity;
   context_.run_in_background(
-      [this, shard, &write, chunk] { return checkpoints_.write_chunk(shard, chunk, write.writer); },
-      [this, shard, &write, is_last = chunk.is_last] {
+      [this, shard, &write, chunk, keeps_spare] {
+        return checkpoints_.write_chunk(shard, chunk, write.writer, keeps_spare);
+      },
+      [this, shard, &write, is_last = chunk.is_last, keeps_spare] {
+        disk_budget_.record_checkpoint_progress(shard, write.writer.get_offset());
         if (!is_last) return read_next_chunk(write);
         write.replica->record_checkpoint(write.position.index);
-        disk_budget_.record_checkpoint_file(shard, write.writer.get_offset());
+        disk_budget_.record_checkpoint_file(shard, write.writer.get_offset(), keeps_spare);
         idle_writers_.push_back(std::move(write.writer));
         finish_operation(shard);
       });

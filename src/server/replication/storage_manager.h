@@ -5,6 +5,7 @@
 #include <set>
 
 #include "server/replication/replica_set.h"
+#include "server/replication/stage_admission.h"
 #include "server/replication/wal_limits.h"
 #include "server/storage/checkpoint_directory.h"
 #include "server/storage/write_ahead_log.h"
@@ -17,10 +18,12 @@ namespace spotps::server {
 class StorageManager {
  public:
   // on_log_conflict is called, and must stop the node, if a file stems from another log.
+  // on_measured is called after each measurement of the disk, which may admit further stages.
   StorageManager(NodeContext& context, ReplicaSet& replicas, const std::string& job_directory,
-                 std::function<void(Status)> on_log_conflict);
+                 std::function<void(Status)> on_log_conflict, base::Task on_measured);
 
   WriteAheadLog& get_wal() { return wal_; }
+  StageAdmission& get_admission() { return admission_; }
 
   // Loads the checkpoints, and then applies the WAL as it reads it.
   void start_recovery();
@@ -33,8 +36,10 @@ class StorageManager {
   void run_maintenance(uint32_t disk_server_count);
 
   // True while the WAL exceeds its limits. Checkpoints and catch-up end that without any grant;
-  // undecided slices might need one, and so do not count. Also true while stages wait for space.
-  bool is_overloaded() const { return is_overloaded_ || wal_.is_waiting_for_space(); }
+  // undecided slices might need one, and so do not count. Also true while a stage waits.
+  bool is_overloaded() const {
+    return is_overloaded_ || !admission_.get_awaited_resource().empty();
+  }
 
   // True while it may have files of a shard that this server does not hold.
   bool has_foreign_files() const;
@@ -43,8 +48,8 @@ class StorageManager {
   // be loaded or copied, which release those slices.
   uint64_t compute_staging_budget(uint64_t staged_bytes) const;
 
-  // Sets report.resources, once the disk and the memory have been measured. Requires staged_bytes
-  // and stalled_shards.
+  // Sets report.resources, once the disk and the memory have been measured. Requires
+  // staged_bytes, table_bytes and stalled_shards.
   void fill_report(pb::ServerReport& report) const;
 
  private:
@@ -64,14 +69,17 @@ class StorageManager {
   // this one joined the job. The map alone does not show that: this process may have the disk of a
   // stopped server that the map still lists as synced.
   bool has_verified_replicas(protocol::ShardId shard) const;
-  void report_full_shared_disk(pb::ServerReport& report) const;
+  bool is_disk_exhausted() const { return is_recovered() && disk_budget_.is_exhausted(); }
+  bool is_stage_waiting_for_disk() const;
+  void report_full_disk(pb::ServerReport& report) const;
   void measure_capacity();
-  WalLimits update_wal_limits(uint64_t undecided_wal_bytes);
+  void update_wal_limits(uint64_t undecided_wal_bytes);
   void release_wal_segments();
   void select_wal_due_shards(uint64_t applied_bytes, uint64_t checkpoint_bytes);
   bool can_start_operation() const;
   void start_operations();
-  std::shared_ptr<Replica> select_replica_to_checkpoint() const;
+  void start_due_checkpoints();
+  uint64_t estimate_file_bytes(const Replica& replica) const;
   bool is_checkpoint_due(const Replica& replica) const;
   void load_checkpoint(const std::shared_ptr<Replica>& replica);
   bool verify_position(protocol::LogPosition position);
@@ -85,9 +93,11 @@ class StorageManager {
   ReplicaSet& replicas_;
   const std::string job_directory_;
   const std::function<void(Status)> on_log_conflict_;
+  base::Task on_measured_;
   const protocol::LogIndex initial_log_index_ = replicas_.get_log().get_last_index();
   const uint64_t initial_unit_count_ = replicas_.get_log().get_state().get_committed_unit_count();
-  DiskBudget disk_budget_;
+  DiskBudget disk_budget_{context_.get_options().disk_margin_bytes};
+  StageAdmission admission_{context_, replicas_.get_memory(), disk_budget_};
   WriteAheadLog wal_;
   CheckpointDirectory checkpoints_;
 
@@ -112,8 +122,8 @@ class StorageManager {
   uint64_t file_bytes_ = 0;
   uint32_t disk_server_count_ = 1;
   uint64_t row_bytes_ = 0;
-  uint64_t max_row_bytes_ = 0;
-  bool is_measuring_capacity_ = false;
+  WalLimits limits_ = compute_wal_limits(context_.get_options(), {});
+  std::optional<base::TimePoint> measurement_start_time_;  // Set while one is running.
   bool has_logged_low_capacity_ = false;
   bool is_overloaded_ = false;
   std::set<protocol::ShardId> wal_due_shards_;  // The WAL's size requires their checkpoints.

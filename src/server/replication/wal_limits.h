@@ -29,8 +29,12 @@ struct WalLimits {
   uint64_t max_committed_bytes = 0;
   // Open segments count towards no limit, so they are smaller on a small disk.
   uint64_t segment_bytes = 0;
-  // The most that the checkpoints may occupy, so that a small WAL and their successors still fit.
+  // What the stages of the attempts in flight may take.
+  uint64_t max_undecided_bytes = 0;
+  // The most that the checkpoints may occupy, so that their successors fit, and a WAL that is
+  // large enough to bound how often they are rewritten.
   uint64_t max_row_bytes = 0;
+  uint32_t max_checkpoint_count = 1;  // At once.
   bool is_limited_by_capacity = false;
 };
 

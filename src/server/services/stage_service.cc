@@ -13,15 +13,17 @@ bool have_same_key_shapes(const protocol::Slice& left, const protocol::Slice& ri
   return std::ranges::equal(left.blocks, right.blocks, {}, get_shape, get_shape);
 }
 
+}  // namespace
+
 // Also restores the keys of pulled_slices in payload, so that its WAL entry is complete by itself.
-Result<std::shared_ptr<const Stage>> decode_stage(
-    base::Buffer& payload, std::span<const protocol::Slice> pulled_slices,
+Result<StageService::ValidStage> StageService::decode_stage(
+    base::Buffer payload, std::span<const protocol::Slice> pulled_slices,
     const table::TableSchema& schema, const std::vector<protocol::ShardId>& expected_shards) {
   if (!pulled_slices.empty()) {
     ASSIGN_OR_RETURN(payload, protocol::restore_keys(payload, pulled_slices));
   }
   ASSIGN_OR_RETURN(std::vector<protocol::Slice> slices, protocol::decode_slices(payload));
-  auto stage = std::make_shared<const Stage>(std::move(slices));
+  const auto stage = std::make_shared<Stage>(std::move(slices));
   if (stage->shards != expected_shards) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a stage has slices for shards {}; expected one for each of {}",
@@ -35,32 +37,27 @@ Result<std::shared_ptr<const Stage>> decode_stage(
     }
     if (is_restored) pulled_slices = pulled_slices.subspan(1);
   }
-  return stage;
+  return ValidStage{std::move(payload), stage, compute_stage_cost(*stage, schema)};
 }
 
-}  // namespace
-
 StageService::StageService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas,
-                           RetainedPulls& retained_pulls, WriteAheadLog& wal)
+                           RetainedPulls& retained_pulls, StageAdmission& admission,
+                           WriteAheadLog& wal)
     : context_(context),
       transport_(transport),
       replicas_(replicas),
       retained_pulls_(retained_pulls),
+      admission_(admission),
       wal_(wal) {}
 
 Status StageService::handle_request(const Request& request) {
   const pb::StageRequest& header = request.message.stage_request();
   const Requester requester{request.connection, request.message.request_id()};
-  const RetainedLog& log = replicas_.get_log();
-  if (log.is_decided(header.attempt_id())) {
-    send_outcome(requester, pb::StageReply::DECIDED);
-    return {};
-  }
-  if (header.map_version() != log.get_state().get_shard_map().version()) {
-    send_outcome(requester, pb::StageReply::STALE_MAP);
-    return {};
-  }
   const StageKey key(header.attempt_id(), header.map_version());
+  if (const auto outcome = find_obsolete_outcome(key)) {
+    send_outcome(requester, *outcome);
+    return {};
+  }
   if (durable_stages_.contains(key)) {
     send_outcome(requester, pb::StageReply::DURABLE);
     return {};
@@ -94,9 +91,28 @@ Status StageService::handle_request(const Request& request) {
   return {};
 }
 
-void StageService::drop_decided_attempts() {
+std::optional<pb::StageReply::Outcome> StageService::find_obsolete_outcome(StageKey key) const {
+  const RetainedLog& log = replicas_.get_log();
+  if (log.is_decided(key.first)) return pb::StageReply::DECIDED;
+  if (key.second != log.get_state().get_shard_map().version()) return pb::StageReply::STALE_MAP;
+  return std::nullopt;
+}
+
+void StageService::run_maintenance() {
   const RetainedLog& log = replicas_.get_log();
   absl::erase_if(durable_stages_, [&](StageKey key) { return log.is_decided(key.first); });
+  std::erase_if(waiting_stages_, [this](const auto& entry) {
+    const auto outcome = find_obsolete_outcome(entry.first);
+    if (outcome) finish_stage(entry.first, *outcome);
+    return outcome.has_value();
+  });
+  admit_stages();
+}
+
+uint64_t StageService::count_waiting_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [key, valid] : waiting_stages_) byte_count += valid.cost.payload_bytes;
+  return byte_count;
 }
 
 void StageService::start_validation(StageKey key, base::Buffer payload,
@@ -105,23 +121,40 @@ void StageService::start_validation(StageKey key, base::Buffer payload,
       [this, key, payload = std::move(payload), pulled_slices = std::move(pulled_slices),
        schema = replicas_.get_schema(), shards = replicas_.get_current_shards(),
        loop_runner = context_.get_loop_runner()]() mutable {
-        auto stage = decode_stage(payload, pulled_slices, *schema, *shards);
-        loop_runner([this, key, payload = std::move(payload), stage = std::move(stage)] {
-          stage.ok() ? write_stage(key, payload, *stage) : finish_stage(key, stage.status());
+        auto valid = decode_stage(std::move(payload), pulled_slices, *schema, *shards);
+        loop_runner([this, key, valid = std::move(valid)]() mutable {
+          if (!valid.ok()) return finish_stage(key, valid.status());
+          // The attempt's stage under an earlier map has reserved its rows.
+          if (!replicas_.get_staged_updates().get_stages(key.first).empty())
+            valid->cost.growth_bytes = 0;
+          waiting_stages_.emplace(key, *std::move(valid));
+          admit_stages();
         });
       });
 }
 
-void StageService::write_stage(StageKey key, base::Buffer payload,
-                               std::shared_ptr<const Stage> stage) {
+void StageService::admit_stages() {
+  while (!waiting_stages_.empty()) {
+    auto& [key, valid] = *waiting_stages_.begin();
+    valid.stage->reservation = admission_.try_admit_stage(valid.cost);
+    if (!valid.stage->reservation) return;
+    write_stage(key, std::move(valid));
+    waiting_stages_.erase(waiting_stages_.begin());
+  }
+  admission_.end_wait();
+}
+
+void StageService::write_stage(StageKey key, ValidStage valid) {
   const RetainedLog& log = replicas_.get_log();
-  wal_.append_entry({key.first, std::move(payload), log.get_entry(log.get_last_index()).position},
-                    [this, &log, key, stage = std::move(stage)](SegmentNumber segment) {
-                      replicas_.add_stage(key.first, {stage, segment});
-                      durable_stages_.insert(key);
-                      finish_stage(key, log.is_decided(key.first) ? pb::StageReply::DECIDED
-                                                                  : pb::StageReply::DURABLE);
-                    });
+  wal_.append_entry(
+      {key.first, std::move(valid.payload), log.get_entry(log.get_last_index()).position},
+      [this, &log, key, stage = std::move(valid.stage), cost = valid.cost](SegmentNumber segment) {
+        admission_.finish_write(cost);
+        replicas_.add_stage(key.first, {stage, segment});
+        durable_stages_.insert(key);
+        finish_stage(key,
+                     log.is_decided(key.first) ? pb::StageReply::DECIDED : pb::StageReply::DURABLE);
+      });
 }
 
 void StageService::finish_stage(StageKey key, Result<pb::StageReply::Outcome> outcome) {

@@ -112,25 +112,26 @@ Status CheckpointDirectory::start_checkpoint(protocol::ShardId shard,
 
 Status CheckpointDirectory::write_chunk(protocol::ShardId shard,
                                         const table::ShardSnapshot::Chunk& chunk,
-                                        RecordWriter& writer) {
+                                        RecordWriter& writer, bool keeps_spare) {
   const base::Buffer header = encode_struct(ChunkHeader{chunk.table, chunk.is_last});
   RETURN_IF_ERROR(writer.append_record(std::array{header, chunk.packed_rows}));
   if (!chunk.is_last) return {};
   RETURN_IF_ERROR(writer.trim_file());
   RETURN_IF_ERROR(writer.sync_file());
   writer.close_file();
-  return replace_checkpoint(shard);
+  return replace_checkpoint(shard, keeps_spare);
 }
 
 // Each rename is durable before the next step, so a checkpoint's name never leads to a file that is
 // being overwritten.
-Status CheckpointDirectory::replace_checkpoint(protocol::ShardId shard) {
+Status CheckpointDirectory::replace_checkpoint(protocol::ShardId shard, bool keeps_spare) {
   ShardFiles& files = get_shard_files(shard);
   const Generation old_generation = std::exchange(files.generation, files.unfinished_generation);
   RETURN_IF_ERROR(file_system_.rename_path(std::exchange(files.unfinished_path, {}),
                                            get_checkpoint_path(shard, files.generation)));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
   if (old_generation == 0) return {};
+  if (!keeps_spare) return file_system_.remove_path(get_checkpoint_path(shard, old_generation));
   std::string spare_path = get_temporary_path(old_generation);
   RETURN_IF_ERROR(file_system_.rename_path(get_checkpoint_path(shard, old_generation), spare_path));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));

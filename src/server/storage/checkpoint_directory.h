@@ -10,7 +10,13 @@
 
 namespace spotps::server {
 
-// The checkpoint files of one job, one for each shard. A replaced file is kept for the next
+// Returns the most that packed rows take in a checkpoint. A chunk has whole rows, so it is at least
+// half full, and is padded to whole pages.
+inline uint64_t add_chunk_padding(uint64_t packed_bytes, uint64_t chunk_bytes) {
+  return packed_bytes + 2 * packed_bytes * base::kPageBytes / chunk_bytes;
+}
+
+// The checkpoint files of one job, one for each shard. A replaced file can be kept for the next
 // checkpoint to overwrite, which is faster than freeing and allocating blocks. Blocking, and
 // thread-safe across shards.
 class CheckpointDirectory {
@@ -25,11 +31,12 @@ class CheckpointDirectory {
   Result<protocol::LogPosition> load_checkpoint(protocol::ShardId shard, table::ShardRows& rows);
 
   // A checkpoint is written by start_checkpoint and then write_chunk for each chunk of a snapshot.
-  // The last chunk durably replaces the shard's previous checkpoint.
+  // The last chunk durably replaces the shard's previous checkpoint, whose file is kept only
+  // with keeps_spare.
   Status start_checkpoint(protocol::ShardId shard, protocol::LogPosition position,
                           RecordWriter& writer);
   Status write_chunk(protocol::ShardId shard, const table::ShardSnapshot::Chunk& chunk,
-                     RecordWriter& writer);
+                     RecordWriter& writer, bool keeps_spare = true);
 
   // Removes the shard's checkpoint, finished or not.
   Status remove_checkpoint(protocol::ShardId shard);
@@ -50,7 +57,7 @@ class CheckpointDirectory {
   uint64_t get_file_id(protocol::ShardId shard, Generation generation) const {
     return base::mix64(base::mix64(~job_id_) + shard) + generation;
   }
-  Status replace_checkpoint(protocol::ShardId shard);
+  Status replace_checkpoint(protocol::ShardId shard, bool keeps_spare);
 
   base::FileSystem& file_system_;
   const std::string path_;

@@ -3,72 +3,109 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/saturating.h"
+
 namespace spotps::server {
-namespace {
 
-uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
-
-}  // namespace
-
-void DiskBudget::start_measurement() {
-  next_measured_bytes_ = admitted_bytes_ - unfinished_wal_bytes_;
-  for (const auto& [shard, growth_bytes] : checkpoint_growths_)
-    next_measured_bytes_ -= growth_bytes;
-}
+using base::subtract_saturating;
 
 void DiskBudget::finish_measurement(uint64_t free_bytes, uint32_t server_count) {
-  // For the records' padding and the WAL's markers, which are not counted.
-  constexpr uint64_t kMarginBytes = uint64_t{1} << 20;
-  free_bytes_ =
-      server_count > 1 ? subtract_saturating(free_bytes / server_count, kMarginBytes) : UINT64_MAX;
+  free_bytes_ = subtract_saturating(free_bytes / server_count, margin_bytes_);
+  is_shared_ = server_count > 1;
   measured_bytes_ = next_measured_bytes_;
   is_exhausted_ = std::exchange(has_refused_write_, false) && !has_written_;
-  has_written_ = unfinished_wal_bytes_ > 0 || !checkpoint_growths_.empty();
+  has_written_ = unfinished_wal_bytes_ > 0 || !checkpoint_writes_.empty();
 }
 
-void DiskBudget::set_shard_sizes(const std::map<protocol::ShardId, uint64_t>& shard_bytes) {
-  reserved_bytes_ = 0;
-  uint64_t max_shard_bytes = 0;
-  for (const auto& [shard, byte_count] : shard_bytes) {
-    const auto file = file_sizes_.find(shard);
-    reserved_bytes_ +=
-        subtract_saturating(byte_count, file == file_sizes_.end() ? 0 : file->second);
-    max_shard_bytes = std::max(max_shard_bytes, byte_count);
-  }
-  reserved_bytes_ += compute_checkpoint_growth(max_shard_bytes);
+void DiskBudget::set_shard_sizes(std::map<protocol::ShardId, uint64_t> shard_bytes,
+                                 uint64_t growth_bytes) {
+  shard_bytes_ = std::move(shard_bytes);
+  growth_bytes_ = growth_bytes;
+  update_checkpoint_bytes();
 }
 
-bool DiskBudget::try_start_wal_write(uint64_t byte_count) {
+bool DiskBudget::try_start_wal_write(uint64_t byte_count, uint64_t growth_bytes) {
+  const uint64_t unmeasured_bytes =
+      written_bytes_ - measured_bytes_ + unfinished_wal_bytes_ + byte_count;
   // Another server can use the parts of two measurements between two of this server's.
-  const uint64_t required_bytes =
-      2 * (admitted_bytes_ - measured_bytes_ + byte_count) + reserved_bytes_;
-  if (!try_admit_write(required_bytes)) return false;
-  admitted_bytes_ += byte_count;
+  if (!try_admit_write((is_shared_ ? 2 : 1) * unmeasured_bytes + unwritten_checkpoint_bytes_ +
+                       reserved_bytes_ + growth_bytes_ + growth_bytes)) {
+    return false;
+  }
   unfinished_wal_bytes_ += byte_count;
+  growth_bytes_ += growth_bytes;
   return true;
 }
 
 bool DiskBudget::try_start_checkpoint(protocol::ShardId shard, uint64_t byte_count) {
-  const uint64_t growth_bytes = compute_checkpoint_growth(byte_count);
-  const uint64_t required_bytes = admitted_bytes_ - measured_bytes_ + growth_bytes;
-  if (!try_admit_write(required_bytes)) return false;
-  admitted_bytes_ += growth_bytes;
-  checkpoint_growths_[shard] = growth_bytes;
+  const uint64_t spare_bytes = get_spare_bytes();
+  // A shard's first file replaces none, so it must leave the space in which files are replaced.
+  if (!try_admit_write(written_bytes_ - measured_bytes_ + unfinished_wal_bytes_ +
+                       unwritten_checkpoint_bytes_ + subtract_saturating(byte_count, spare_bytes) +
+                       (file_sizes_.contains(shard) ? 0 : scratch_bytes_ + growth_bytes_))) {
+    return false;
+  }
+  checkpoint_writes_[shard] = {byte_count, spare_bytes};
   if (!spare_file_sizes_.empty()) spare_file_sizes_.pop_back();
+  update_checkpoint_bytes();
   return true;
 }
 
-void DiskBudget::record_checkpoint_file(protocol::ShardId shard, uint64_t byte_count) {
-  const auto [file, is_first] = file_sizes_.try_emplace(shard, byte_count);
-  if (!is_first) spare_file_sizes_.push_back(std::exchange(file->second, byte_count));
+void DiskBudget::finish_wal_write(uint64_t byte_count) {
+  unfinished_wal_bytes_ -= byte_count;
+  written_bytes_ += byte_count;
 }
 
-uint64_t DiskBudget::compute_checkpoint_growth(uint64_t byte_count) const {
-  return subtract_saturating(byte_count, spare_file_sizes_.empty() ? 0 : spare_file_sizes_.back());
+void DiskBudget::record_checkpoint_progress(protocol::ShardId shard, uint64_t offset) {
+  CheckpointWrite& write = checkpoint_writes_.at(shard);
+  const uint64_t added_bytes = subtract_saturating(offset, write.file_bytes);
+  unwritten_checkpoint_bytes_ -=
+      std::min(added_bytes, subtract_saturating(write.final_bytes, write.file_bytes));
+  write.file_bytes += added_bytes;
+  written_bytes_ += added_bytes;
+}
+
+void DiskBudget::finish_checkpoint(protocol::ShardId shard) {
+  checkpoint_writes_.erase(shard);
+  update_checkpoint_bytes();
+}
+
+void DiskBudget::record_checkpoint_file(protocol::ShardId shard, uint64_t byte_count,
+                                        bool keeps_spare) {
+  const uint64_t previous_bytes = std::exchange(file_sizes_[shard], byte_count);
+  if (keeps_spare && previous_bytes > 0) spare_file_sizes_.push_back(previous_bytes);
+}
+
+uint64_t DiskBudget::get_file_bytes(protocol::ShardId shard) const {
+  const auto file = file_sizes_.find(shard);
+  return file == file_sizes_.end() ? 0 : file->second;
+}
+
+uint64_t DiskBudget::get_spare_bytes() const {
+  return spare_file_sizes_.empty() ? 0 : spare_file_sizes_.back();
+}
+
+void DiskBudget::update_checkpoint_bytes() {
+  unwritten_checkpoint_bytes_ = 0;
+  uint64_t reusable_bytes = get_spare_bytes();
+  for (const auto& [shard, write] : checkpoint_writes_) {
+    unwritten_checkpoint_bytes_ += subtract_saturating(write.final_bytes, write.file_bytes);
+    reusable_bytes = std::max(reusable_bytes, get_file_bytes(shard));
+  }
+  reserved_bytes_ = scratch_bytes_ = 0;
+  for (const auto& [shard, byte_count] : shard_bytes_) {
+    const auto write = checkpoint_writes_.find(shard);
+    reserved_bytes_ += subtract_saturating(byte_count, write == checkpoint_writes_.end()
+                                                           ? get_file_bytes(shard)
+                                                           : write->second.final_bytes);
+    scratch_bytes_ = std::max(scratch_bytes_, subtract_saturating(byte_count, reusable_bytes));
+  }
+  reserved_bytes_ += scratch_bytes_;
 }
 
 bool DiskBudget::try_admit_write(uint64_t required_bytes) {
-  const bool is_admitted = required_bytes <= free_bytes_;
+  if (!free_bytes_) return false;
+  const bool is_admitted = required_bytes <= *free_bytes_;
   (is_admitted ? has_written_ : has_refused_write_) = true;
   return is_admitted;
 }

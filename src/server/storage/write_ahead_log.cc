@@ -13,10 +13,8 @@ constexpr uint64_t kChunksPerSegment = 8;
 
 }  // namespace
 
-WriteAheadLog::WriteAheadLog(NodeContext& context, DiskBudget& disk_budget, std::string path,
-                             uint64_t job_id)
+WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id)
     : context_(context),
-      disk_budget_(disk_budget),
       directory_(context.get_file_system(), std::move(path), job_id),
       streams_(context.get_options().wal_stream_count) {}
 
@@ -96,7 +94,7 @@ void WriteAheadLog::release_segments(const SegmentSet& required_segments) {
   });
   start_recycling();
   for (Stream& stream : streams_) {
-    if (!stream.write_start_time && stream.needs_marker) try_start_write(stream);
+    if (!stream.write_start_time && stream.needs_marker) start_write(stream);
   }
 }
 
@@ -124,7 +122,7 @@ uint64_t WriteAheadLog::count_closed_bytes(const SegmentSet& segments) const {
 
 base::Duration WriteAheadLog::get_stall_duration() const {
   const base::TimePoint now = context_.now();
-  base::TimePoint start_time = open_start_time_.value_or(space_wait_start_time_.value_or(now));
+  base::TimePoint start_time = open_start_time_.value_or(now);
   for (const Stream& stream : streams_) {
     start_time = std::min(start_time, stream.write_start_time.value_or(now));
   }
@@ -138,38 +136,26 @@ void WriteAheadLog::start_writes() {
     const bool has_backlog = waiting_bytes_ >= context_.get_options().wal_backlog_bytes;
     if (idle_stream == streams_.end()) return;
     if (!has_backlog && std::ranges::any_of(streams_, is_writing)) return;
-    if (!try_start_write(*idle_stream)) return;
+    start_write(*idle_stream);
   }
 }
 
-bool WriteAheadLog::try_admit_entry() {
-  if (disk_budget_.try_start_wal_write(queue_.front().entry.payload.size())) {
-    space_wait_start_time_.reset();
-  } else if (!space_wait_start_time_) {
-    space_wait_start_time_ = context_.now();
-  }
-  return !is_waiting_for_space();
-}
-
-// Without an entry to write, it writes a marker if the stream needs one.
-bool WriteAheadLog::try_start_write(Stream& stream) {
+// Without an entry to write, it writes a marker.
+void WriteAheadLog::start_write(Stream& stream) {
   const auto group = std::make_shared<Group>();
   while (!queue_.empty()) {
     QueuedEntry& queued = queue_.front();
     const uint64_t size = queued.entry.payload.size();
     if (!group->entries.empty() && group->payload_bytes + size > kMaxGroupBytes) break;
-    if (!try_admit_entry()) break;
     group->payload_bytes += size;
     group->entries.push_back(std::move(queued.entry));
     group->callbacks.push_back(std::move(queued.on_finished));
     queue_.pop_front();
   }
-  if (group->entries.empty() && !stream.needs_marker) return false;
   waiting_bytes_ -= group->payload_bytes;
   stream.write_start_time = context_.now();
   context_.run_in_background([this, &stream, group] { return write_group(stream, *group); },
                              [this, &stream, group] { finish_write(stream, *group); });
-  return true;
 }
 
 Status WriteAheadLog::write_group(Stream& stream, Group& group) {
@@ -184,7 +170,6 @@ void WriteAheadLog::finish_write(Stream& stream, Group& group) {
   stream.needs_marker = stream.has_open_segment && !group.entries.empty();
   stream.write_start_time.reset();
   queued_bytes_ -= group.payload_bytes;
-  disk_budget_.finish_wal_write(group.payload_bytes);
   start_writes();
   for (AppendCallback& on_finished : group.callbacks) on_finished(segment);
 }

@@ -10,7 +10,6 @@
 #include <set>
 
 #include "server/node_context.h"
-#include "server/storage/disk_budget.h"
 #include "server/storage/wal_directory.h"
 
 namespace spotps::server {
@@ -24,7 +23,7 @@ class WriteAheadLog {
   using AppendCallback = absl::AnyInvocable<void(SegmentNumber)>;
   using EntryCallback = std::function<void(const WalEntry&, SegmentNumber)>;
 
-  WriteAheadLog(NodeContext& context, DiskBudget& disk_budget, std::string path, uint64_t job_id);
+  WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id);
 
   // Lists the segments of earlier incarnations, and calls on_opened. Entries can be appended before
   // and during the recovery.
@@ -43,12 +42,6 @@ class WriteAheadLog {
   // Calls on_finished with the entry's segment after fdatasync. Entries finish in any order.
   void append_entry(WalEntry entry, AppendCallback on_finished);
 
-  // Starts the writes that the disk budget admits. Call it after each measurement.
-  void start_writes();
-
-  // True while the disk budget refuses the next entry.
-  bool is_waiting_for_space() const { return space_wait_start_time_.has_value(); }
-
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
 
@@ -62,7 +55,7 @@ class WriteAheadLog {
 
   uint64_t get_queued_bytes() const { return queued_bytes_; }
 
-  // Returns the age of the oldest unfinished write or wait for space, if any.
+  // Returns the age of the oldest unfinished write, if any.
   base::Duration get_stall_duration() const;
 
   // A segment is closed by the first write that takes it past this size.
@@ -101,14 +94,12 @@ class WriteAheadLog {
   void add_next_cursor(protocol::LogIndex log_index);
   void advance_cursor(RecoveryCursor cursor, const WalChunk& chunk);
   void start_recycling();
-  bool try_admit_entry();
-  bool try_start_write(Stream& stream);
+  void start_writes();
+  void start_write(Stream& stream);
   Status write_group(Stream& stream, Group& group);
   void finish_write(Stream& stream, Group& group);
 
   NodeContext& context_;
-  DiskBudget& disk_budget_;
-  std::optional<base::TimePoint> space_wait_start_time_;
   std::atomic<uint64_t> segment_bytes_ = context_.get_options().wal_segment_bytes;
   WalDirectory directory_;
   std::deque<QueuedEntry> queue_;

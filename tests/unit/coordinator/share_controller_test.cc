@@ -71,6 +71,12 @@ TEST_F(ShareControllerTest, AServerThatStopsTheJobIsEvictedAfterASecondAndReturn
   }
 }
 
+TEST_F(ShareControllerTest, AServerThatLacksCapacityIsNotEvicted) {
+  servers[2] = {.is_blocking = true, .is_delaying = true, .lacks_capacity = true};
+  EXPECT_EQ(run_for(30s, 0), 1);
+  EXPECT_EQ(controller.get_share(2), 0.75);
+}
+
 TEST_F(ShareControllerTest, AServerThatIsEvictedAgainDuringItsReturnWaitsForAMinute) {
   servers[2].is_blocking = true;
   EXPECT_EQ(run_for(1s, 0), 1);

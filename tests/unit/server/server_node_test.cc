@@ -195,6 +195,44 @@ TEST_F(ServerNodeTest, SlicesOfAStalledReplicaLeaveMemoryForItsSnapshot) {
   EXPECT_TRUE(last_report_.overloaded());
 }
 
+TEST_F(ServerNodeTest, AStageWaitsForMemoryWithoutLookingLikeAStalledDisk) {
+  uint64_t free_bytes = 0;
+  options_.measure_free_memory = [&](bool) { return free_bytes; };
+  start_server();
+  const protocol::AttemptId attempt_id = make_attempt();
+  const uint64_t request_id = send_stage(attempt_id, 7);
+  run_for(2s);
+  EXPECT_EQ(find_stage_outcome(request_id), std::nullopt);
+  EXPECT_EQ(last_report_.sync_stall_ms(), 0);
+  EXPECT_EQ(last_report_.resources().scarce_resource(), "memory");
+  EXPECT_EQ(last_report_.resources().exhausted_resource(), "memory");
+  EXPECT_EQ(last_report_.resources().max_attempt_count(), 1);
+
+  free_bytes = uint64_t{1} << 30;
+  run_for(300ms);
+  EXPECT_EQ(find_stage_outcome(request_id), pb::StageReply::DURABLE);
+  EXPECT_FALSE(last_report_.overloaded());
+  EXPECT_GT(last_report_.resources().max_attempt_count(), 1000);
+  commit_attempt(attempt_id);
+  EXPECT_EQ(pull_latest_value(), 7);
+}
+
+TEST_F(ServerNodeTest, AWaitingStageIsDroppedOnceItsAttemptIsAborted) {
+  options_.measure_free_memory = [](bool) { return 0; };
+  start_server();
+  const protocol::AttemptId attempt_id = make_attempt();
+  const uint64_t request_id = send_stage(attempt_id, 7);
+  run_for(300ms);
+  EXPECT_GT(last_report_.staged_bytes(), 0);
+  pb::LogRecord record;
+  record.mutable_attempts_aborted()->add_attempt_ids(attempt_id);
+  append_record(record);
+  run_for(300ms);
+  EXPECT_EQ(find_stage_outcome(request_id), pb::StageReply::DECIDED);
+  EXPECT_EQ(last_report_.staged_bytes(), 0);
+  EXPECT_FALSE(last_report_.overloaded());
+}
+
 // Deciding these attempts can take a backup attempt, and therefore a grant.
 TEST_F(ServerNodeTest, SegmentsOfUndecidedSlicesCauseNoOverloadAndAreDeletedLater) {
   use_tiny_wal_limits();

@@ -17,8 +17,9 @@ TEST(WalLimitsTest, LeaveSpaceForCheckpointsAndUndecidedSlices) {
     uint64_t expected_max_committed_mebibytes;
   } test_cases[] = {
       {"large disk", 100'000, 2000, 4000 + 2048},
-      {"limits only catch-up", 11'500, 2000, 5000},
-      {"small disk", 3500, 500, 1000},
+      {"limits only catch-up", 9500, 2000, 6000},
+      {"small disk", 3500, 750, 1500},
+      {"two checkpoints at once", 2100, 300, 600},
       {"smaller than the checkpoints", 900, 0, 0},
   };
   for (const auto& test_case : test_cases) {
@@ -40,8 +41,20 @@ TEST(WalLimitsTest, OtherServersOnTheDiskLimitTheWalButNotTheRows) {
   const WalLimits exclusive_limits = compute_wal_limits({}, sizes);
   sizes.other_server_bytes = 600 * kMebibyte;
   const WalLimits limits = compute_wal_limits({}, sizes);
-  EXPECT_EQ(limits.max_committed_bytes, 150 * kMebibyte);
+  EXPECT_EQ(limits.max_committed_bytes, 225 * kMebibyte);
   EXPECT_EQ(limits.max_row_bytes, exclusive_limits.max_row_bytes);
+}
+
+TEST(WalLimitsTest, RowsThatFitAreRewrittenAtMostEightTimesForEachSizeOfThemInTheWal) {
+  for (uint64_t row_bytes = 100 * kMebibyte; row_bytes < 10'000 * kMebibyte;
+       row_bytes += 100 * kMebibyte) {
+    const WalLimits limits = compute_wal_limits({}, {.row_bytes = row_bytes,
+                                                     .max_shard_bytes = row_bytes / 8,
+                                                     .capacity_bytes = 10'000 * kMebibyte});
+    SCOPED_TRACE(row_bytes);
+    EXPECT_TRUE(row_bytes <= limits.max_row_bytes || row_bytes > 5000 * kMebibyte);
+    EXPECT_TRUE(row_bytes > limits.max_row_bytes || 8 * limits.checkpoint_bytes >= row_bytes);
+  }
 }
 
 TEST(WalLimitsTest, SpaceCheckpointsOverTheGrowthOfTheWal) {

@@ -1,0 +1,201 @@
+"""Grows a table of dimension 64 on servers with little disk space or memory.
+
+Half of a unit's keys have a Zipf distribution, and the other half walk over the key range, so the
+table grows steadily to --rows and then keeps its size. Each line of output has the rate and the
+disk bytes for each pushed byte, of which replication alone costs 2. If the job pauses, one more
+server starts, without limits. The benchmark fails if a server exits or is evicted, or if a sum is
+wrong.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+
+import spotps
+from benchmarks.common import BUILD_DIRECTORY, make_parser
+
+DIMENSION = 64
+PARTITION_COUNT = 16
+PAUSED_EXIT_STATUS = 4
+REPORT_INTERVAL_SECONDS = 5
+
+
+def generate_keys(unit_index: int, arguments: argparse.Namespace) -> np.ndarray:
+    count = arguments.keys_per_unit // 2
+    skewed = arguments.rows ** np.random.default_rng(unit_index).random(count) - 1
+    walked = (unit_index * count + np.arange(count)) % arguments.rows
+    return np.concatenate([skewed.astype(np.uint64), walked.astype(np.uint64)])
+
+
+def run_worker(arguments: argparse.Namespace) -> None:
+    ones = np.ones((arguments.keys_per_unit, DIMENSION), np.float32)
+    with spotps.Worker() as worker:
+        for unit in worker.units():
+            keys = np.unique(generate_keys(unit.clock * PARTITION_COUNT + unit.partition,
+                                           arguments))
+            unit.pull("rows", keys)
+            unit.update("rows", keys, ones[:len(keys)])
+            unit.push()
+
+
+def check_sums(model_directory: Path, arguments: argparse.Namespace) -> None:
+    counts = np.zeros(arguments.rows, np.float32)
+    for unit_index in range(arguments.clocks * PARTITION_COUNT):
+        counts[generate_keys(unit_index, arguments)] += 1
+    for part in json.loads((model_directory / "model.json").read_text())["tables"][0]["parts"]:
+        records = np.load(model_directory / part["file"])
+        if (records["values"] != counts[records["key"], None]).any():
+            sys.exit(f"{part['file']} has wrong sums")
+        counts[records["key"]] = 0
+    if counts.any():
+        sys.exit(f"the model lacks {np.count_nonzero(counts)} rows")
+
+
+def allocate_address() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+class LimitedCluster(contextlib.ExitStack):
+    """One coordinator, servers and workers, each with a log in directory. Nothing is restarted."""
+
+    def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
+        super().__init__()
+        self.arguments = arguments
+        self.directory = directory
+        self.address = arguments.coordinator
+        self.servers: list[subprocess.Popen[bytes]] = []
+
+    def start_process(self, name: str, command: list[object],
+                      **environment: str) -> subprocess.Popen[bytes]:
+        log = self.enter_context((self.directory / f"{name}.log").open("a"))
+        process = self.enter_context(subprocess.Popen(
+            list(map(str, command)), stdout=log, stderr=log,
+            env={**os.environ, "SPOTPS_COORDINATORS": self.address, **environment}))
+        self.callback(process.kill)
+        return process
+
+    def start_server(self, is_limited: bool) -> None:
+        name = f"server-{len(self.servers)}"
+        prefix: list[object] = []
+        environment = {}
+        if is_limited and self.arguments.memory_mib:
+            prefix = ["prlimit", f"--data={self.arguments.memory_mib << 20}", "--"]
+        if is_limited and self.arguments.control_groups:
+            prefix = ["sh", "-c", 'echo $$ > "$0" && exec "$@"',
+                      self.arguments.control_groups / name / "cgroup.procs"]
+        if is_limited and self.arguments.disk_mib:
+            environment = {"LD_PRELOAD": str(BUILD_DIRECTORY / "libdisk_faults.so"),
+                           "JOB_DISK_BYTES": str(self.arguments.disk_mib << 20), "JOB_DISK_IS_DEVICE": "1"}
+        self.servers.append(self.start_process(name, [
+            *prefix, self.arguments.binary, "server", "--name", name, "--machine", name, "--listen",
+            allocate_address(), "--data-directory", self.directory / name], **environment))
+
+    def start_job(self) -> subprocess.Popen[bytes]:
+        for index in range(self.arguments.workers):
+            self.start_process(f"worker-{index}", [
+                sys.executable, "-m", "benchmarks.scarce_resources", "--as-worker", *sys.argv[1:]])
+        return self.start_process("submit", [
+            self.arguments.binary, "submit", "--model=custom", "--staleness=3",
+            f"--table=rows:float32:{DIMENSION}:add", "--partitions", PARTITION_COUNT, "--clocks",
+            self.arguments.clocks, "--servers", self.arguments.servers, "--output",
+            self.directory / "out"])
+
+    def fetch_status(self) -> dict:
+        command = [self.arguments.binary, "status", "--coordinators", self.address, "--json"]
+        return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+
+    def count_written_bytes(self) -> int:
+        """Exits if a server has."""
+        total_bytes = 0
+        for index, server in enumerate(self.servers):
+            if server.poll() is not None:
+                log = (self.directory / f"server-{index}.log").read_text()
+                sys.exit(f"server-{index} has exited with {server.returncode}:\n{log[-1000:]}")
+            total_bytes += int(re.findall(r"\nwrite_bytes: (\d+)",
+                                          Path(f"/proc/{server.pid}/io").read_text())[0])
+        return total_bytes
+
+    def count_evictions(self) -> int:
+        return (self.directory / "coordinator.log").read_text().count("is evicted")
+
+
+def report_progress(cluster: LimitedCluster, submitter: subprocess.Popen[bytes]) -> None:
+    """Returns when submitter has exited."""
+    keys_per_unit = len(np.unique(generate_keys(0, cluster.arguments)))
+    previous = None
+    while submitter.poll() is None:
+        status = cluster.fetch_status()
+        sample = np.array([time.monotonic(), status["committed_unit_count"] * keys_per_unit,
+                           cluster.count_written_bytes()])
+        if previous is not None and status["phase"] == "running":
+            seconds, key_count, written_bytes = sample - previous
+            row_count = sum(server.get("row_count", 0) for server in status["servers"]) // 2
+            amplification = written_bytes / (key_count * 4 * DIMENSION) if key_count else np.nan
+            print(f"{row_count * DIMENSION / 1e6:5.0f}M parameters, "
+                  f"{key_count / seconds / 1e6:5.2f}M keys/s, "
+                  f"{amplification:4.1f} disk bytes per pushed byte, "
+                  f"{cluster.count_evictions()} evictions. {status['wait_reason']}", flush=True)
+        previous = sample
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            submitter.wait(REPORT_INTERVAL_SECONDS)
+
+
+def run_job(cluster: LimitedCluster) -> None:
+    arguments = cluster.arguments
+    cluster.start_process("coordinator", [
+        arguments.binary, "coordinator", "--listen", cluster.address, "--dashboard", "off",
+        "--data-directory", cluster.directory / "coordinator"])
+    for _ in range(arguments.servers):
+        cluster.start_server(is_limited=True)
+    while True:
+        submitter = cluster.start_job()
+        report_progress(cluster, submitter)
+        if submitter.returncode != PAUSED_EXIT_STATUS:
+            break
+        print("paused:", cluster.fetch_status()["failure_reason"], flush=True)
+        if len(cluster.servers) == 2 * arguments.servers:
+            sys.exit("the added servers have not resumed the job")
+        cluster.start_server(is_limited=False)
+    cluster.count_written_bytes()
+    if submitter.returncode != 0:
+        sys.exit((cluster.directory / "submit.log").read_text()[-2000:])
+    check_sums(cluster.directory / "out" / "model", arguments)
+    print(f"exact; {len(cluster.servers)} servers, {cluster.count_evictions()} evictions")
+    if cluster.count_evictions() > 0:
+        sys.exit(1)
+
+
+def main() -> None:
+    parser = make_parser(__doc__, "for the job's files", worker_count=4, server_count=4)
+    parser.add_argument("--binary", type=Path, default=BUILD_DIRECTORY / "spotps")
+    parser.add_argument("--coordinator", default="127.0.0.1:7401", metavar="HOST:PORT")
+    parser.add_argument("--rows", type=int, default=4_000_000)
+    parser.add_argument("--keys-per-unit", type=int, default=10_000)
+    parser.add_argument("--clocks", type=int, default=150)
+    parser.add_argument("--disk-mib", type=int, help="the size of each server's disk")
+    parser.add_argument("--memory-mib", type=int, help="each server's RLIMIT_DATA")
+    parser.add_argument("--control-groups", type=Path,
+                        help="a directory with the control groups server-0, server-1, ...")
+    parser.add_argument("--as-worker", action="store_true", help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if arguments.as_worker:
+        return run_worker(arguments)
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    with (tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as directory,
+          LimitedCluster(arguments, Path(directory)) as cluster):
+        return run_job(cluster)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,66 @@
+# Admission instead of eviction
+
+## Problem
+
+Release 0.4.0 collapsed in two ways without any fault. `benchmarks/scarce_resources` shows both. All figures are single runs
+with synthetic keys of dimension 64, and with every process on 4 cores of an overloaded machine, so rates are rough and byte counts are not.
+
+- **Disk.** Every replica is rewritten whenever the WAL fills, and the WAL got half of the space that rows and four unfinished
+  checkpoints left. The server that reached its limit first stopped the grants, and was evicted for that. Its replicas shrank the
+  others' WALs further.
+- **Memory.** Grants stopped once a poll found less than a fixed reserve. The attempts in flight could need any multiple of it.
+
+## The rule
+
+A server takes on nothing that it has no room for, and its size is never a fault.
+
+| Part | Where |
+|---|---|
+| A stage reserves its payload and its rows, as if every key were new, in memory and on disk. Otherwise it waits, oldest attempt first. | `StageAdmission`, `DiskBudget` |
+| The coordinator keeps no more runs in flight than fit on every server, by the size of the largest recent stages. | `max_attempt_count` |
+| Rows may fill a disk only until a quarter is left for the WAL. That bounds the rewriting, for growth and for moves alike. | `compute_wal_limits` |
+| An overload that a scarce resource explains blames nobody if half of the servers have one, and otherwise costs a quarter of the share. A disk that has stalled for 1 s has no such excuse. | `lacks_capacity` |
+| An initial model whose packed rows exceed all servers together is an exhausted resource from the start. | `describe_oversized_initial_model` |
+
+The WAL no longer waits for space itself, which had looked like a stalled disk, and a disk of one server is no longer exempt from the budget.
+
+## Results
+
+Three servers with 1 GiB each, eight workers, and units of 100,000 keys:
+
+| Limit | 0.4.0 | Now |
+|---|---|---|
+| `RLIMIT_DATA` | `std::bad_alloc` within 5 s | Pauses at 601 MiB of rows; exact after two added servers |
+| Control group, version 1 | The kernel kills all three | Pauses at 811 MiB of rows, with peaks of 949 to 987 MiB; exact after one added server |
+
+With units of 10,000 keys, 0.4.0 paused properly too.
+
+Four servers with 1,000 MiB of disk each, and 256M parameters, which are 504 MiB of rows for each server:
+
+| Version | M keys/s while growing, at full size | Disk bytes per pushed byte | Outcome |
+|---|---|---|---|
+| 0.4.0, disks taken for one file system | 0.64, 0.06 to 0.28 | 20 to 100 | An eviction |
+| 0.4.0, separate devices | 0.62, 0.08 | 34 | An eviction, and a server exits on a full disk |
+| Now, separate devices | 0.71, 0.44 to 0.52 | 7.2 to 7.6 | Exact |
+
+The remaining 7 bytes are the price of whole checkpoints. Only incremental ones can remove it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Reserve at the stage only | Built first. No server aborted, but the job paused again after each of three added servers, with 130 to 180 MiB free. Every server held the payloads of more attempts than it could admit, and the heap kept its free blocks. |
+| Limit the grants only | Not built. A stage's size is unknown until one has arrived, and committed stages can queue. |
+| Refuse a stage instead of keeping it waiting | Not built. Its memory is spent on arrival, and each retry would spend it again. |
+| Keep the heap's free blocks under `RLIMIT_DATA` | They count against the limit, and rows between them prevent a trim. The job paused at 414 MiB of rows; without them and with the limit on grants, at 601. |
+| Return the pool's unused extents to the kernel | Not built. Buffers may use half of the reserve instead, so the job runs after replicas have moved away. |
+| Compare the servers' WAL levels to tell a shared load | Not built. Healthy servers cycle through all levels, and only the slowest reaches its limit. |
+
+The simulated disks now report a write beyond their capacity, and grow until they suffice. That found two underestimates in 5,000 seeds,
+both of the padding of checkpoint chunks: for rows that were admitted but not yet applied, and for chunks that wide rows leave half empty.
+
+## Costs and limits
+
+- A job whose rows took over about two thirds of a disk used to crawl, and now pauses.
+- The limit on grants counts attempts that are still computing, and every key as new, so small servers can hold back a large fleet.
+- [The first updates of a job are not limited](bugs/first-updates-exceed-server-memory.md).

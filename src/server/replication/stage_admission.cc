@@ -1,0 +1,86 @@
+#include "server/replication/stage_admission.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "server/storage/checkpoint_directory.h"
+#include "table/row_table.h"
+
+namespace spotps::server {
+namespace {
+
+// The recent cost falls by 1 / e over this many smaller stages.
+constexpr uint64_t kDecayStageCount = 64;
+
+// With its record's header and padding, and the marker that may follow.
+uint64_t get_wal_bytes(StageCost cost) { return cost.payload_bytes + 3 * base::kPageBytes; }
+
+// A running checkpoint or snapshot keeps a second copy of each row that changes.
+uint64_t get_row_memory_bytes(uint64_t growth_bytes) { return 2 * growth_bytes; }
+
+// An attempt's pull reply, or its stage with restored keys, exists beside the received stage.
+uint64_t get_buffer_bytes(StageCost cost) { return 2 * cost.payload_bytes; }
+
+}  // namespace
+
+StageCost compute_stage_cost(const Stage& stage, const table::TableSchema& schema) {
+  StageCost cost{.payload_bytes = stage.byte_count};
+  for (const protocol::Slice& slice : stage.slices) {
+    for (const protocol::Block& block : slice.blocks) {
+      const size_t row_bytes = schema.get_kernel(block.table).get_layout().row_bytes;
+      cost.growth_bytes += block.key_count * table::RowTable::estimate_row_memory(row_bytes);
+    }
+  }
+  return cost;
+}
+
+std::shared_ptr<void> StageAdmission::try_admit_stage(StageCost cost) {
+  recent_cost_ = {std::max(recent_cost_.payload_bytes, cost.payload_bytes),
+                  std::max(recent_cost_.growth_bytes, cost.growth_bytes)};
+  // The last measurement of the memory may lack the payloads.
+  if (!memory_.can_allocate(reserved_->payload_bytes + cost.payload_bytes +
+                            get_row_memory_bytes(reserved_->growth_bytes + cost.growth_bytes))) {
+    return start_wait(kMemoryResource);
+  }
+  if (!disk_.try_start_wal_write(get_wal_bytes(cost), add_padding(cost.growth_bytes)))
+    return start_wait(kDiskResource);
+  end_wait();
+  recent_cost_.payload_bytes -= recent_cost_.payload_bytes / kDecayStageCount;
+  recent_cost_.growth_bytes -= recent_cost_.growth_bytes / kDecayStageCount;
+  reserved_->payload_bytes += cost.payload_bytes;
+  reserved_->growth_bytes += cost.growth_bytes;
+  return {reserved_.get(), [reserved = reserved_, cost](void*) {
+            reserved->payload_bytes -= cost.payload_bytes;
+            reserved->growth_bytes -= cost.growth_bytes;
+          }};
+}
+
+uint64_t StageAdmission::add_padding(uint64_t row_bytes) const {
+  return add_chunk_padding(row_bytes, context_.get_options().snapshot_chunk_bytes);
+}
+
+std::shared_ptr<void> StageAdmission::start_wait(std::string_view resource) {
+  if (std::exchange(awaited_resource_, resource).empty()) wait_start_time_ = context_.now();
+  return nullptr;
+}
+
+void StageAdmission::finish_write(StageCost cost) { disk_.finish_wal_write(get_wal_bytes(cost)); }
+
+base::Duration StageAdmission::get_wait_duration() const {
+  return awaited_resource_.empty() ? base::Duration() : context_.now() - wait_start_time_;
+}
+
+uint64_t StageAdmission::estimate_attempt_bytes() const {
+  return get_buffer_bytes(recent_cost_) + get_row_memory_bytes(recent_cost_.growth_bytes);
+}
+
+uint32_t StageAdmission::count_fitting_attempts(uint64_t wal_bytes) const {
+  if (recent_cost_.payload_bytes == 0) return 0;
+  return std::clamp<uint64_t>(
+      std::min({memory_.get_grantable_bytes() / estimate_attempt_bytes(),
+                memory_.get_grantable_buffer_bytes() / get_buffer_bytes(recent_cost_),
+                wal_bytes / (recent_cost_.payload_bytes + recent_cost_.growth_bytes)}),
+      1, UINT32_MAX);
+}
+
+}  // namespace spotps::server
