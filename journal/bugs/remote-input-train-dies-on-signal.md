@@ -1,16 +1,15 @@
 # `train` on remote input does not handle SIGINT and SIGTERM
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** the tester of the fixes to the input
-- **Test:** `tests/cluster/object_store/test_remote_input_signals.py::test_train_on_remote_input_reports_its_interruption` (expected to fail)
-- **Known issue:** With remote input, SIGINT or SIGTERM terminates `train` without its usual message and exit status; the same command still resumes the job.
+- **Test:** `tests/cluster/object_store/test_remote_input_signals.py::test_train_on_remote_input_reports_its_interruption`
 
-The signal terminated the process during training, as in 0.3.0. Its supervisor had exited 2 s later, and the job resumed.
+The signal terminated the process during training. `train` blocked both signals in its main thread and read them from a `signalfd`, but the planning had
+already started the object store's threads, which took the default action.
 
-The cause is known only from the code: `local_cluster.cc` blocks the signals in the calling thread, but planning has already started the object store's threads, which take the default action.
-
-No fix was tried. Those threads could start with both signals blocked.
+**Fix:** a handler writes to an `eventfd`, on whichever thread it runs, and that requests the stop on the command's one token. Blocking the signals before the
+planning was rejected: the planning does not check the token everywhere, so Ctrl-C would no longer end it at once.
 
 **Cost:** none.

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/connection_options.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::cli {
 

@@ -1,4 +1,3 @@
-#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -126,9 +125,8 @@ Status wait_until_drained(client::OperatorClient& client, const DrainOptions& op
                         options.server_name, machine_count, protocol::kReplicaCount);
     }
     if (std::exchange(logged_replica_count, server->replica_count()) != server->replica_count()) {
-      spdlog::info("{} is {} and has {} replicas; {} shards are moving",
-                   options.server_name, server->state(), server->replica_count(),
-                   status.moving_shard_count());
+      spdlog::info("{} is {} and has {} replicas; {} shards are moving", options.server_name,
+                   server->state(), server->replica_count(), status.moving_shard_count());
     }
     RETURN_IF_ERROR(client.sleep_for(rpc::kPollInterval));
   }
@@ -175,16 +173,7 @@ void add_cancel_command(CLI::App& app) {
   const auto options = std::make_shared<CancelOptions>();
   CLI::App& command = *app.add_subcommand("cancel", "End the current job and delete its work");
   add_request_options(command, *options);
-  // 0 would select whichever job is running, and CLI11 converts an empty value to it.
-  const auto set_job_id = [options](const std::string& text) {
-    if (absl::SimpleAtoi(text, &options->job_id) && options->job_id != 0) return;
-    throw CLI::ValidationError("--job-id",
-                               fmt::format("the value is \"{}\"; expected a job ID", text));
-  };
-  command
-      .add_option_function<std::string>("--job-id", set_job_id,
-                                        "Cancel only this job, as in `spotps status`")
-      ->type_name("ID");
+  add_job_id_option(command, options->job_id, "Cancel only this job, as in `spotps status`");
   set_command_action(command, [options] { return cancel_job(*options); });
 }
 

@@ -16,6 +16,7 @@
 #include "submit/job_resume.h"
 #include "submit/model_identity.h"
 #include "submit/mount_watchdog.h"
+#include "submit/run_job.h"
 
 namespace spotps::cli {
 namespace {

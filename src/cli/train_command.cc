@@ -17,6 +17,7 @@
 #include "submit/job_errors.h"
 #include "submit/job_output.h"
 #include "submit/planning/job_settings.h"
+#include "submit/run_job.h"
 
 namespace spotps::cli {
 namespace {

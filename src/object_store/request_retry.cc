@@ -26,6 +26,10 @@ constexpr milliseconds kMaxRetryAfter = 30s;
 // A throttled request keeps its slot for this much of its backoff, which slows the whole process.
 constexpr milliseconds kMaxSlotBackoff = 400ms;
 constexpr milliseconds kMaxStallTimeout = 60s;
+// Bounds the stall timeout of a process with a shorter outage timeout.
+constexpr milliseconds kMinStallTimeout = 2s;
+// A request that starts later than this after a store's deadline tries the store again.
+constexpr auto kExpiredDeadlineDuration = 1s;
 constexpr auto kWarningDelay = 2s;
 constexpr auto kWarningInterval = 30s;
 constexpr double kMaxLatencyRatio = 4;  // To the host's mean latency.
@@ -63,14 +67,50 @@ struct HostState {
   std::atomic<SteadyClock::time_point> next_warning_time;
 };
 
+// The deadline that a store's reads and writes share. Thread-safe.
+class StoreDeadline {
+ public:
+  void record_progress() {
+    const std::lock_guard lock(mutex_);
+    progress_time_ = SteadyClock::now();
+    error_ = {};
+  }
+
+  // A request has failed since start_time. That is an outage unless another one has succeeded.
+  void record_timeout(SteadyClock::time_point start_time, const Status& error) {
+    const std::lock_guard lock(mutex_);
+    if (progress_time_ > start_time) return;
+    expiry_time_ = SteadyClock::now();
+    error_ = error;
+  }
+
+  Status check_has_not_expired() {
+    const std::lock_guard lock(mutex_);
+    return SteadyClock::now() < expiry_time_ + kExpiredDeadlineDuration ? error_ : Status();
+  }
+
+ private:
+  std::mutex mutex_;
+  SteadyClock::time_point progress_time_;
+  SteadyClock::time_point expiry_time_;
+  Status error_;
+};
+
 struct HostStates {
   std::mutex mutex;
   std::map<std::pair<std::string, bool>, HostState> states;
+  std::map<std::string, StoreDeadline> deadlines;
 };
+
+StoreDeadline& get_store_deadline(const HttpRequest& request) {
+  auto& [mutex, states, deadlines] = get_process_local<HostStates>();
+  const std::lock_guard lock(mutex);
+  return deadlines[get_url_origin(request.url)];
+}
 
 // S3 throttles reads and writes separately. The memory for their bodies already limits writes.
 HostState& get_host_state(const HttpRequest& request) {
-  auto& [mutex, states] = get_process_local<HostStates>();
+  auto& [mutex, states, deadlines] = get_process_local<HostStates>();
   const bool is_read = request.method == "GET";
   const int initial_limit = is_read ? kInitialReadLimit : RequestLimiter::kMaxLimit;
   const std::lock_guard lock(mutex);
@@ -92,6 +132,16 @@ Result<HttpResponse> retry_request(HttpRequest request,
                                    absl::FunctionRef<HttpAttempt(const HttpRequest&)> send) {
   HostState& host = get_host_state(request);
   const RetryPolicy& retry = request.retry;
+  StoreDeadline& deadline = get_store_deadline(request);
+  if (shares_outage_deadline()) RETURN_IF_ERROR(deadline.check_has_not_expired());
+  // The limit is the whole timeout and not its remainder, since attempts that this process has
+  // abandoned as slow do not show that the store would never have answered. A worker's short
+  // timeout only makes it report an error early, and must not fail a slow store.
+  const milliseconds max_stall_timeout =
+      shares_outage_deadline() && !request.is_long_running
+          ? std::clamp(get_outage_timeout(), kMinStallTimeout, kMaxStallTimeout)
+          : kMaxStallTimeout;
+  request.stall_timeout = std::min(request.stall_timeout, max_stall_timeout);
   auto progress_time = SteadyClock::now();
   milliseconds backoff = kFirstBackoff;
   double latency_scale = 1;
@@ -111,6 +161,7 @@ Result<HttpResponse> retry_request(HttpRequest request,
     if (attempt.status.ok() ||
         response.destination_size >= (attempt.is_slow ? 1 : kMinProgressBytes)) {
       host.limiter.record_success();
+      deadline.record_progress();
       response.is_incomplete = !attempt.status.ok();
       return std::move(response);
     }
@@ -123,7 +174,7 @@ Result<HttpResponse> retry_request(HttpRequest request,
       continue;
     }
     if (attempt.is_stalled) {
-      request.stall_timeout = std::min(2 * request.stall_timeout, kMaxStallTimeout);
+      request.stall_timeout = std::min(2 * request.stall_timeout, max_stall_timeout);
     }
     const bool is_throttled = response.is_throttled();
     host.limiter.record_failure(attempt.status, is_throttled, send_time);
@@ -135,8 +186,10 @@ Result<HttpResponse> retry_request(HttpRequest request,
     const auto remaining_time =
         std::chrono::ceil<milliseconds>(progress_time + retry.timeout - now);
     if (remaining_time <= 0ms && attempt_count > 1) {
-      return make_error(ErrorCode::kUnavailable, "{} (after {} attempts)", attempt.status.message(),
-                        attempt_count);
+      Status error = make_error(ErrorCode::kUnavailable, "{} (after {} attempts)",
+                                attempt.status.message(), attempt_count);
+      deadline.record_timeout(progress_time, error);
+      return error;
     }
     if (now - progress_time >= kWarningDelay && remaining_time >= 1s && host.claim_warning(now)) {
       spdlog::warn("a request to {} failed: {}; retrying for up to {} s",

@@ -26,10 +26,17 @@ std::atomic<std::chrono::milliseconds>& get_timeout_variable() {
   return timeout;
 }
 
+std::atomic<bool> is_deadline_shared = false;
+
 }  // namespace
 
 std::chrono::milliseconds get_outage_timeout() { return get_timeout_variable(); }
 
-void set_outage_timeout(std::chrono::milliseconds timeout) { get_timeout_variable() = timeout; }
+void set_outage_timeout(std::chrono::milliseconds timeout) {
+  get_timeout_variable() = timeout;
+  is_deadline_shared = true;
+}
+
+bool shares_outage_deadline() { return is_deadline_shared; }
 
 }  // namespace spotps::object_store

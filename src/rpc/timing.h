@@ -49,9 +49,6 @@ constexpr base::Duration kPollInterval = 2 * kHeartbeatInterval;
 // The time for which a problem lasts before it is logged, and between such messages.
 constexpr base::Duration kWarningInterval = kReassignmentDeadline / 2;
 
-// A submitter that is silent for this long may lose its job to a command with another --output.
-constexpr base::Duration kJobLeaseDuration = kReassignmentDeadline / 2;
-
 // Returns the delay before the next attempt to reach a peer, with jitter. It grows in proportion to
 // the outage so far, up to two heartbeat intervals.
 inline base::Duration compute_retry_delay(base::Duration heartbeat_interval,

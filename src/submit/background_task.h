@@ -3,7 +3,7 @@
 #include <future>
 #include <stop_token>
 
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::submit {
 

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 // Finds the model that --init-model names.
 namespace spotps::submit {

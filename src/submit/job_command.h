@@ -5,7 +5,7 @@
 
 #include "object_store/byte_source.h"
 #include "submit/planning/plan_job.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::submit {
 

@@ -5,7 +5,7 @@
 
 #include "models/store/model.pb.h"
 #include "object_store/directory.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::submit {
 

@@ -2,7 +2,7 @@
 
 #include "client/operator_client.h"
 #include "protocol/interval_set.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::submit {
 

@@ -3,7 +3,7 @@
 #include "models/scorer.h"
 #include "models/value_ranges.h"
 #include "submit/key_set.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 // Reads the values that some rows need from a predictive model, without indexing all of it.
 namespace spotps::submit {

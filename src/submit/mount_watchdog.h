@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::submit {
 

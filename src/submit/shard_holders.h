@@ -7,7 +7,7 @@
 
 #include "protocol/export.pb.h"
 #include "protocol/identifiers.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::submit {
 

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "models/workload.pb.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 // A built-in model is judged on a copy of --validation that is made before its job is submitted.
 // The copy is in options.scratch_directory, and also in the bucket if --output is one.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "models/store/stored_model.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::submit {
 

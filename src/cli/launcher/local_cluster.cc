@@ -1,9 +1,9 @@
 #include "cli/launcher/local_cluster.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -43,13 +43,23 @@ void kill_descendants() {
   }
 }
 
-sigset_t block_stop_signals() {
+void block_stop_signals() {
   sigset_t signals;
   ::sigemptyset(&signals);
   ::sigaddset(&signals, SIGINT);
   ::sigaddset(&signals, SIGTERM);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return signals;
+}
+
+// Returns a descriptor that is readable once SIGINT or SIGTERM has arrived. A signal mask would not
+// cover the threads that the planning has left running.
+int catch_stop_signals() {
+  static const int descriptor = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  struct sigaction action = {};
+  action.sa_handler = [](int /*signal_number*/) { ::eventfd_write(descriptor, 1); };
+  action.sa_flags = SA_RESTART;
+  for (const int signal_number : {SIGINT, SIGTERM}) ::sigaction(signal_number, &action, nullptr);
+  return descriptor;
 }
 
 [[noreturn]] void run_supervisor(const LaunchOptions& options, std::vector<NodeDescription> nodes,
@@ -98,10 +108,9 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(
 }
 
 void LocalCluster::begin_job() {
-  const sigset_t signals = block_stop_signals();
+  const int signal_descriptor = catch_stop_signals();
   ::send(control_socket_, "", 1, MSG_NOSIGNAL);
-  monitor_thread_ =
-      std::thread(&LocalCluster::monitor_supervisor, this, ::signalfd(-1, &signals, SFD_CLOEXEC));
+  monitor_thread_ = std::thread(&LocalCluster::monitor_supervisor, this, signal_descriptor);
 }
 
 LocalCluster::~LocalCluster() {
@@ -123,7 +132,6 @@ void LocalCluster::monitor_supervisor(int signal_descriptor) {
   while (::poll(descriptors.data(), descriptors.size(), -1) < 0) {
   }
   const bool is_interrupted = descriptors[1].revents != 0;
-  ::close(signal_descriptor);
   stop_source_.request_stop();
   std::array<char, 4096> buffer{};
   for (ssize_t count; (count = ::read(control_socket_, buffer.data(), buffer.size())) > 0;) {

@@ -22,8 +22,7 @@ class LocalCluster {
       const LaunchOptions& options, std::optional<base::DirectoryLock>& caller_lock);
   ~LocalCluster();
 
-  // Starts the user's workers, has cluster.json written, and blocks SIGINT and SIGTERM. Requires a
-  // single-threaded process.
+  // Starts the user's workers, has cluster.json written, and catches SIGINT and SIGTERM.
   void begin_job();
 
   JobProgress& get_progress() { return *progress_; }

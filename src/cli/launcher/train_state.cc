@@ -15,6 +15,7 @@
 #include "submit/job_output.h"
 #include "submit/job_resume.h"
 #include "submit/model_identity.h"
+#include "submit/run_job.h"
 
 namespace spotps::cli {
 namespace {

@@ -6,7 +6,7 @@
 #include "base/directory_lock.h"
 #include "cli/launcher/local_cluster.h"
 #include "submit/planning/plan_job.h"
-#include "submit/run_job.h"
+#include "submit/run_options.h"
 
 namespace spotps::cli {
 

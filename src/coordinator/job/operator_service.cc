@@ -25,10 +25,6 @@ void OperatorService::handle_request(net::ConnectionId connection, const pb::Mes
     send_status();
   } else if (request.has_submit_request()) {
     submit_job(connection, request);
-  } else if (request.has_lease_request()) {
-    pb::Message reply = protocol::make_reply(request);
-    *reply.mutable_lease_reply() = request_lease(request.lease_request());
-    send_reply(connection, reply);
   } else if (request.has_history_request()) {
     send_history(connection, request);
   } else if (request.has_control_request()) {
@@ -130,20 +126,6 @@ Status OperatorService::resume_job(const pb::ControlRequest& request) {
   }
   if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
   return {};
-}
-
-pb::LeaseReply OperatorService::request_lease(const pb::LeaseRequest& request) {
-  pb::LeaseReply reply;
-  reply.set_is_granted(request.is_own_command() || lease_output_hash_ == request.output_hash() ||
-                       context_.get_time_since(lease_renewal_time_) >= rpc::kJobLeaseDuration);
-  if (reply.is_granted()) {
-    lease_output_hash_ = request.output_hash();
-    lease_renewal_time_ = context_.get_running_time();
-    ++lease_renewal_count_;
-  }
-  reply.set_renewal_count(lease_renewal_count_);
-  reply.set_phase(log_.get_durable_state().get_phase());
-  return reply;
 }
 
 void OperatorService::start_publishing() {

@@ -25,7 +25,6 @@ class OperatorService {
   void submit_job(net::ConnectionId connection, const pb::Message& request);
   Status control_job(uint64_t job_id, const pb::ControlRequest& request);
   Status resume_job(const pb::ControlRequest& request);
-  pb::LeaseReply request_lease(const pb::LeaseRequest& request);
   void start_publishing();
   Status end_job(const pb::ControlRequest& request);
   void send_history(net::ConnectionId connection, const pb::Message& request);
@@ -38,9 +37,6 @@ class OperatorService {
   CoordinatorContext& context_;
   LogWriter& log_;
   const Callbacks callbacks_;
-  std::optional<uint64_t> lease_output_hash_;
-  base::TimePoint lease_renewal_time_ = context_.get_running_time();
-  uint64_t lease_renewal_count_ = 0;
   CallbackGuard guard_;
 };
 

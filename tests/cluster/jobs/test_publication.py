@@ -76,12 +76,14 @@ def test_incomplete_model_is_not_reported_as_published(cluster, tmp_path):
 
 def test_export_does_not_publish_a_recreated_partial_directory(storage, cluster, tmp_path):
     output = tmp_path / "out"
-    storage.put_object("/validation", run_spotps("generate", "--rows", 2000).stdout.encode())
-    arguments = ["--data", "synthetic:rows=20000", "--validation", f"{storage.url}/validation",
-                 "--output", output]
+    storage.put_object("/input", run_spotps("generate", "--rows", 20000).stdout.encode())
+    arguments = ["--data", f"{storage.url}/input", "--output", output]
     cluster.seal_job(*arguments)
-    barrier = storage.select_request_fault = RequestBarrier(lambda request: True)
-    submitter = cluster.start_submitter(*arguments)
+    # The check of the input delays the publication.
+    submitters = []
+    barrier = storage.select_request_fault = RequestBarrier(
+        lambda request: any("exporting the model" in entry.read_log() for entry in submitters))
+    submitters.append(submitter := cluster.start_submitter(*arguments))
     wait_until(lambda: [path.suffix for path in output.glob("model.partial/*")] == [".npy"] * 2,
                "the parts are written")
     shutil.rmtree(output)
@@ -318,8 +320,6 @@ def test_reads_of_the_submitter_follow_its_outage_timeout(storage, cluster):
     assert submitter.wait_for_exit() == 1 and "HTTP status 503" in submitter.read_log()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/hung-store-exceeds-outage-timeout.md")
 @pytest.mark.parametrize("method, suffix", [("GET", "day-1/part"), ("PUT", "model.json")])
 def test_submitter_waits_for_a_hung_store_only_for_its_outage_timeout(storage, cluster, method,
                                                                       suffix):
@@ -331,8 +331,6 @@ def test_submitter_waits_for_a_hung_store_only_for_its_outage_timeout(storage, c
     assert submitter.wait_for_exit() == 1 and time.monotonic() - start_time < 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/hung-store-exceeds-outage-timeout.md")
 def test_submitter_spends_one_outage_timeout_on_consecutive_requests(storage, cluster):
     failed_requests = set()
 
@@ -344,6 +342,17 @@ def test_submitter_spends_one_outage_timeout_on_consecutive_requests(storage, cl
     storage.select_request_fault = select_fault
     cluster.run_submitter(*make_night_arguments(1), "--outage-timeout-seconds", 1)
     assert len(failed_requests) == 1
+
+
+@pytest.mark.parametrize("method, suffix", [("GET", "day-1/part"), ("PUT", "model.json")])
+def test_submitter_waits_for_a_store_that_answers_within_its_outage_timeout(storage, cluster,
+                                                                            method, suffix):
+    def delay_request(request):
+        if request.command == method and request.path.endswith(suffix):
+            time.sleep(3.5)
+
+    storage.select_request_fault = delay_request
+    cluster.run_job(*make_night_arguments(1), "--outage-timeout-seconds", 5).wait_for_success()
 
 
 def test_pattern_selects_the_last_of_models_and_outputs(cluster, tmp_path):

@@ -247,7 +247,7 @@ def test_cloud_storage_keeps_the_model_of_another_job(storage):
     other_manifest = storage.objects["/bucket/other/model/model.json"]
     result = run_spotps("train", *SMALL_JOB, "--output", "s3://bucket/out", check=False)
     assert storage.objects[MANIFEST_PATH] == other_manifest
-    assert result.returncode == 1 and "with another --output" in result.stderr
+    assert result.returncode == 1 and "and another --output" in result.stderr
 
 
 @pytest.mark.parametrize("fault", ["object_lock", "deny_absent_key"])

@@ -4,8 +4,8 @@
 
 #include "base/text_format.h"
 #include "client/job_status.h"
+#include "submit/prepare_job.h"
 #include "submit/progress_display.h"
-#include "submit/run_job.h"
 #include "submit/validation.h"
 
 namespace spotps::submit {
