@@ -63,4 +63,4 @@ both of the padding of checkpoint chunks: for rows that were admitted but not ye
 
 - A job whose rows took over about two thirds of a disk used to crawl, and now pauses.
 - The limit on grants counts attempts that are still computing, and every key as new, so small servers can hold back a large fleet.
-- [The first updates of a job are not limited](bugs/first-updates-exceed-server-memory.md).
+- The size of [the first updates](bugs/first-updates-exceed-server-memory.md) is an assumption, and so is that of updates far larger than the recent ones.

@@ -1,10 +1,12 @@
 #include "server/hosted_job.h"
 
+#include <utility>
+
 namespace spotps::server {
 
 HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLog& log,
                      protocol::ServerId server_id, const std::string& job_directory,
-                     std::function<void(Status)> on_log_conflict)
+                     std::function<void(Status)> on_log_conflict, base::Task on_first_measurement)
     : context_(&context),
       transport_(transport),
       log_(log),
@@ -15,7 +17,10 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
                   storage_.continue_replay();
                 }),
       storage_(context_, replicas_, job_directory, std::move(on_log_conflict),
-               [this] { stages_.admit_stages(); }),
+               [this, on_first = std::move(on_first_measurement)]() mutable {
+                 stages_.admit_stages();
+                 if (on_first) std::exchange(on_first, nullptr)();
+               }),
       catch_up_(context_, transport, replicas_),
       retained_pulls_(context.get_options().retained_pull_bytes),
       pulls_(context_, transport, replicas_, retained_pulls_),

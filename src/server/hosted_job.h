@@ -15,10 +15,10 @@ namespace spotps::server {
 class HostedJob {
  public:
   // Starts recovering from job_directory. Stages are accepted at once, and pulls replica by
-  // replica.
+  // replica. Reports have resources once on_first_measurement has been called.
   HostedJob(NodeContext& context, net::Transport& transport, RetainedLog& log,
             protocol::ServerId server_id, const std::string& job_directory,
-            std::function<void(Status)> on_log_conflict);
+            std::function<void(Status)> on_log_conflict, base::Task on_first_measurement);
 
   uint64_t get_job_id() const { return job_id_; }
   ReplicaSet& get_replicas() { return replicas_; }

@@ -298,7 +298,8 @@ class ServerNode::Implementation final : public net::TransportHandler,
       has_job_files_ = true;
       job_ = std::make_unique<HostedJob>(
           context_, transport_, log_, *server_id, directories_.get_path(state.get_spec().job_id()),
-          [this](Status error) { report_log_conflict(std::move(error)); });
+          [this](Status error) { report_log_conflict(std::move(error)); },
+          [this] { send_report(); });
     }
     return {};
   }

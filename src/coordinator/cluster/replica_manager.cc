@@ -45,6 +45,8 @@ void ReplicaManager::tick() {
     lost_holders_.clear();
     max_attempt_count_ = SIZE_MAX;
   }
+  if (!log_.is_job_open() || has_shard_map(log_.get_pending_state()))
+    resource_wait_start_time_.reset();
   if (!log_.is_job_open()) return pause_reason_.clear();
   log_liveness_changes();
   if (!has_shard_map(log_.get_pending_state())) return make_first_map();
@@ -329,6 +331,15 @@ void ReplicaManager::make_first_map() {
   }
   // The session of an idle server can outlast its machine.
   if (servers_.is_any_report_awaited()) return pause_reason_.clear();
+  // The first grants must fit into the servers' memory. A server with a hung disk never tells it.
+  const auto lacks_resources = [](const ServerHealth& server) {
+    return server.liveness == Liveness::kLive && !server.report.has_resources();
+  };
+  if (!resource_wait_start_time_) resource_wait_start_time_ = context_.get_running_time();
+  if (std::ranges::any_of(servers_.get_servers(), lacks_resources) &&
+      context_.get_time_since(*resource_wait_start_time_) < rpc::kNodeTimeout) {
+    return pause_reason_.clear();
+  }
   const std::vector<ServerCapacity> capacities = list_liveness();
   // A drained server is the last resort for one replica of a shard, so it can still be stopped.
   pb::ShardMapChanged change = plan_first_map(get_map(), spec.shard_count(), capacities);
@@ -340,6 +351,7 @@ void ReplicaManager::make_first_map() {
   }
   pause_reason_.clear();
   append_change(std::move(change));
+  update_attempt_limit();
 }
 
 bool ReplicaManager::has_unreachable_source(protocol::ServerId server_id) const {

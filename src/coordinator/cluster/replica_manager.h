@@ -100,6 +100,7 @@ class ReplicaManager {
   base::TimePoint sufficient_resources_time_;  // The last time that no server was exhausted.
   base::TimePoint
       unsettled_time_;  // The last time since then that a server was lost or catching up.
+  std::optional<base::TimePoint> resource_wait_start_time_;  // Before the first map.
   base::TimePoint slow_check_time_;
 };
 

@@ -75,12 +75,13 @@ uint64_t StageAdmission::estimate_attempt_bytes() const {
 }
 
 uint32_t StageAdmission::count_fitting_attempts(uint64_t wal_bytes) const {
-  if (recent_cost_.payload_bytes == 0) return 0;
-  return std::clamp<uint64_t>(
-      std::min({memory_.get_grantable_bytes() / estimate_attempt_bytes(),
-                memory_.get_grantable_buffer_bytes() / get_buffer_bytes(recent_cost_),
-                wal_bytes / (recent_cost_.payload_bytes + recent_cost_.growth_bytes)}),
-      1, UINT32_MAX);
+  const uint64_t count =
+      recent_cost_.payload_bytes == 0
+          ? memory_.get_grantable_bytes() / kInitialAttemptBytes
+          : std::min({memory_.get_grantable_bytes() / estimate_attempt_bytes(),
+                      memory_.get_grantable_buffer_bytes() / get_buffer_bytes(recent_cost_),
+                      wal_bytes / (recent_cost_.payload_bytes + recent_cost_.growth_bytes)});
+  return std::clamp<uint64_t>(count, 1, UINT32_MAX);
 }
 
 }  // namespace spotps::server

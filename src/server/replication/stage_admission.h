@@ -15,6 +15,9 @@ namespace spotps::server {
 constexpr std::string_view kMemoryResource = "memory";
 constexpr std::string_view kDiskResource = "disk space";
 
+// What an attempt is assumed to take until a stage shows it.
+constexpr uint64_t kInitialAttemptBytes = uint64_t{64} << 20;
+
 // The most that one stage can take.
 struct StageCost {
   uint64_t payload_bytes = 0;
@@ -48,8 +51,8 @@ class StageAdmission {
 
   // Returns the memory that one attempt like the largest recent ones takes.
   uint64_t estimate_attempt_bytes() const;
-  // Returns how many such attempts fit into the free memory and into wal_bytes: at least 1, or 0
-  // before the first stage.
+  // Returns how many such attempts fit into the free memory and into wal_bytes: at least 1. Before
+  // the first stage it assumes kInitialAttemptBytes of memory.
   uint32_t count_fitting_attempts(uint64_t wal_bytes) const;
 
  private:

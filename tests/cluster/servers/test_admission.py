@@ -91,8 +91,6 @@ def test_initial_model_that_cannot_fit_pauses_the_job_at_its_start(start_process
     check_rows(group, clock_count=1, run_count=2)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/first-updates-exceed-server-memory.md")
 def test_first_updates_of_many_workers_leave_the_servers_running(start_process, tmp_path):
     group = ServerGroup(start_process, tmp_path)
     group.start_servers("abc", limits=[f"--data={200 * MEBIBYTE}"])
