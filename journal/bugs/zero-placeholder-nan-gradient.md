@@ -1,11 +1,10 @@
 # An embedding's placeholder gets a NaN gradient
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Clients
 - **Found by:** the tester of the fixes to clients
-- **Test:** `tests/cluster/clients/test_frozen_embedding.py::test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalization`, `tests/cluster/clients/test_frozen_embedding.py::test_state_loads_into_a_module_without_the_embedding`
-- **Known issue:** Unlike in 0.3.0, `state_dict()` has an entry for each embedding, so loading it into a module without the embedding needs `strict=False`.
+- **Test:** `tests/cluster/clients/test_frozen_embedding.py::test_loops_over_parameters_include_the_rows`, `tests/cluster/clients/test_frozen_embedding.py::test_state_loads_into_a_module_without_the_embedding`
 
 [The placeholder](placeholder-breaks-parameter-loops.md) has the value 0, where a square root has no derivative, and had the gradient 0, which cannot be normalized.
 `clip_grad_norm_` spread the NaN to all parameters, and the unit's update was refused. No release had this bug.
@@ -17,3 +16,5 @@ The report also showed that a strict `load_state_dict` into a module without the
 The parent module creates that dictionary, and the loading module runs no code of spotps, so nothing can hide the entry from it.
 
 **Cost:** a program that normalizes each gradient and then clips their total norm counts one more for each embedding.
+
+**In 0.5.0:** the rows are [an ordinary parameter](../embedding-parameter.md). Its gradient is that of `torch.nn.Embedding`. So is its one entry in `state_dict()`, which a module without the embedding ignores only with `strict=False`; that is PyTorch's rule for every parameter.

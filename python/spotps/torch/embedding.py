@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-import operator
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -14,40 +14,50 @@ from numpy.typing import NDArray
 
 from spotps.arrays import convert_keys
 from spotps.cluster import Table
+from spotps.errors import Error
 from spotps.examples import Examples
-from spotps.torch.row_gradients import PLACEHOLDER_SHAPE, RowGradients
-from spotps.torch.table_module import PLACEHOLDER_NAME, TableModule
+from spotps.job_info import find_table
+from spotps.torch.dense_rows import Keys, Values
+from spotps.torch.table_module import ROWS_NAME, TableModule
+from spotps.torch.unit_rows import UnitRows
 from spotps.unit import Unit
 
 DEFAULT_INITIAL_STDDEV = 0.01
-GradientMap = Callable[[NDArray[Any]], NDArray[Any]]
+# The size of an embedding's parameter at the start of a unit whose keys are unknown.
+SPARE_VALUE_COUNT = 1 << 16
+RELEASE_4_PARAMETER_NAME = "table_rows_placeholder"
 
 
 @dataclass(frozen=True)
 class Lookup:
-    keys: NDArray[Any]  # Distinct.
-    map_gradient: GradientMap  # From the gradient of the output to the rows of keys.
+    keys: Keys  # Distinct.
     count_occurrences: Callable[[], NDArray[Any]]  # Of each key in the module's input.
+    is_tracked: bool  # By autograd.
 
 
 def renew_rows(unit: Unit, table: str, keys: NDArray[Any], counts: NDArray[Any]) -> None:
     """As Unit.update with zeros, which stores initial values and defers expiry, but sends none."""
-    unit._native_unit.renew_rows(unit.job.tables[table].index, convert_keys(keys),
-                                 counts.astype(np.float32))
+    unit._native_unit.renew_rows(unit.job.tables[table].index, keys, counts.astype(np.float32))
+
+
+def make_spare_rows(dimension: int) -> Values:
+    return np.zeros((max(SPARE_VALUE_COUNT // dimension, 2), dimension), np.float32)
 
 
 class SparseModule(TableModule):
     """dimension, optimizer and options define the table for make_tables, as in spotps.Table.
 
-    A parameter of unused values stands for the rows, which are trained only while it requires a
-    gradient.
+    In train_unit, the parameter table_rows has the rows that were looked up with a gradient,
+    followed by spare rows. The unit pushes its gradient.
     """
 
     # The defaults also apply to an instance that an earlier release pickled without them.
     _dimension: int | None = None
     _optimizer = "damped-adagrad"
     _options: dict[str, Any] = {}
-    _gradients: RowGradients | None = None
+    _rows: UnitRows | None = None
+
+    table_rows: torch.nn.Parameter
 
     def __init__(self, table: str, dimension: int | None = None, *,
                  optimizer: str = "damped-adagrad", **options: Any) -> None:
@@ -56,12 +66,14 @@ class SparseModule(TableModule):
         self._optimizer = optimizer
         self._options = options
         self._lookups: list[Lookup] = []
-        self._add_placeholder()
+        self._add_parameter()
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         super().__setstate__({"_lookups": [], **state})
-        if PLACEHOLDER_NAME not in self._parameters:  # Pickled by an earlier release.
-            self._add_placeholder()
+        if ROWS_NAME not in self._parameters:  # Pickled by an earlier release.
+            self._add_parameter()
+            if (parameter := self._parameters.pop(RELEASE_4_PARAMETER_NAME, None)) is not None:
+                self.table_rows = parameter
 
     def make_table(self) -> Table:
         if self._dimension is None:
@@ -72,33 +84,38 @@ class SparseModule(TableModule):
 
     def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
         super().attach_unit(unit, rows)
-        # Its value of 0 adds nothing to a penalty, whose derivative there may be NaN.
-        placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
-        placeholder.data.zero_()
-        placeholder.grad = None
-        if placeholder.requires_grad:
-            self._gradients = RowGradients(placeholder)
+        keys = self.list_known_keys(unit)
+        dimension = find_table(unit.job.tables, self.table).dimension
+        if keys is None or len(keys) == 0:
+            keys, values = np.empty(0, np.uint64), make_spare_rows(dimension)
+        else:
+            values = rows[self.table].copy()  # Modules may share a table.
+        self._rows = UnitRows(self.table, self.table_rows, keys, values)
 
     def detach_source(self) -> None:
         super().detach_source()
-        if self._gradients is not None:
-            self._gradients.remove_hooks()
-            self._gradients = None
+        if self._rows is not None:
+            self._rows.close()
+        self._rows = None
         self._lookups = []
 
     def buffer_updates(self, unit: Unit) -> None:
-        if self._gradients is not None and self._gradients.has_assigned_gradient():
-            raise ValueError(f"the embedding of table {self.table!r} would stay untrained, because "
-                             "torch.autograd.grad() returns no gradient of its rows; call "
-                             "backward(), or set its requires_grad to False")
-        sums = {} if self._gradients is None else self._gradients.get_sums()
-        for lookup in self._lookups:
-            if id(lookup) in sums:
-                self._buffer_lookup(unit, lookup, unit.update,
-                                    lookup.map_gradient(sums[id(lookup)].cpu().numpy()))
-            elif not sums:
+        rows = self._get_unit_rows()
+        if rows.parameter.grad is None:
+            for lookup in self._lookups:
                 self._buffer_lookup(unit, lookup, functools.partial(renew_rows, unit),
                                     np.empty((len(lookup.keys), 0)))
+            return
+        gradients = rows.parameter.grad.detach().to_dense()[:len(rows.keys)].float().cpu().numpy()
+        table = unit.job.tables[self.table]
+        counts = np.zeros(len(rows.keys), np.float32)
+        for lookup in self._lookups:
+            if lookup.is_tracked:
+                counts[rows.find_indexes(lookup.keys)] += (
+                    lookup.count_occurrences() if table.update_dimension > table.dimension else 1)
+        is_used: Any = slice(None) if counts.all() else (counts > 0) | gradients.any(axis=1)
+        self._buffer_lookup(unit, Lookup(rows.keys[is_used], lambda: counts[is_used], True),
+                            unit.update, gradients[is_used])
 
     def _buffer_lookup(self, unit: Unit, lookup: Lookup,
                        buffer_rows: Callable[[str, NDArray[Any], NDArray[Any]], None],
@@ -108,37 +125,48 @@ class SparseModule(TableModule):
         if table.update_dimension > table.dimension:
             # For admission, the unit itself counts the keys of its examples.
             example_keys = unit.examples.distinct_keys if unit.job.field_count > 0 else keys[:0]
-            is_counted = np.isin(convert_keys(keys), convert_keys(example_keys))
+            is_counted = np.isin(keys, example_keys)
             rows = np.column_stack([gradients, lookup.count_occurrences()])
             buffer_rows(self.table, keys[~is_counted], rows[~is_counted])
             keys, gradients = keys[is_counted], gradients[is_counted]
         buffer_rows(self.table, keys, gradients)
 
-    def _read_rows(self, keys: NDArray[Any]) -> NDArray[Any]:
+    def _get_unit_rows(self) -> UnitRows:
+        assert self._rows is not None
+        if self._parameters.get(ROWS_NAME, self._rows.parameter) is not self._rows.parameter:
+            raise Error(f"the parameter of table {self.table!r} was replaced inside train_unit")
+        return self._rows
+
+    def _run_eagerly(self, function: Callable[[Any], torch.Tensor], inputs: Any) -> torch.Tensor:
+        """Returns function(inputs), whose lookups no graph can represent."""
+        if torch.jit.is_tracing():
+            raise Error(f"the embedding of table {self.table!r} cannot be traced or exported, "
+                        "because it looks its rows up outside PyTorch; trace the layers after it")
+        # Until this module is loaded, nothing compiles, and disable would take seconds to load it.
+        if "torch._dynamo" in sys.modules and (compiler := getattr(torch, "compiler", None)):
+            function = compiler.disable(function)
+        return function(inputs)
+
+    def _look_up_rows(self, keys: Keys,
+                      count_occurrences: Callable[[], NDArray[Any]]) -> torch.Tensor:
+        """Returns the float32 rows of distinct keys, on the CPU."""
         source = self._get_source()
-        if isinstance(source, Unit):
-            return source.pull(self.table, keys)
-        return source[self.table].lookup(keys)
+        if not isinstance(source, Unit):
+            return torch.from_numpy(source[self.table].lookup(keys))
+        rows = self._get_unit_rows()
+        is_tracked = torch.is_grad_enabled() and rows.parameter.requires_grad
+        self._lookups.append(Lookup(keys, count_occurrences, is_tracked))
+        read_rows = rows.track_rows if is_tracked else rows.read_rows
+        return read_rows(keys, functools.partial(source.pull, self.table))
 
-    def _record_lookup(self, output: torch.Tensor, lookup: Lookup) -> torch.Tensor:
-        """Returns the values of output, for the forward pass."""
-        if not isinstance(self._source, Unit):
-            return output
-        self._lookups.append(lookup)
-        placeholder: torch.Tensor = getattr(self, PLACEHOLDER_NAME)
-        if not torch.is_grad_enabled() or not placeholder.requires_grad:
-            return output
-        self._gradients = self._gradients or RowGradients(placeholder)
-        return self._gradients.track_rows(id(lookup), output)
-
-    def _add_placeholder(self) -> None:
-        self.register_parameter(PLACEHOLDER_NAME,
-                                torch.nn.Parameter(torch.zeros(PLACEHOLDER_SHAPE)))
+    def _add_parameter(self) -> None:
+        self.table_rows = torch.nn.Parameter(torch.tensor(make_spare_rows(self._dimension or 1)))
 
     def _load_from_state_dict(self, state_dict: Any, prefix: str, *arguments: Any) -> None:
-        # The state of an earlier release has no placeholder.
-        placeholder = {prefix + PLACEHOLDER_NAME: getattr(self, PLACEHOLDER_NAME)}
-        super()._load_from_state_dict({**state_dict, **placeholder}, prefix, *arguments)
+        # The rows come from the table, so a state of any release may have any entry for them.
+        state = {**state_dict, prefix + ROWS_NAME: self.table_rows}
+        state.pop(prefix + RELEASE_4_PARAMETER_NAME, None)
+        super()._load_from_state_dict(state, prefix, *arguments)
 
 
 class Embedding(SparseModule):
@@ -155,18 +183,33 @@ class Embedding(SparseModule):
         self.padding_idx = padding_idx
 
     def forward(self, ids: torch.Tensor) -> torch.Tensor:
+        return self._run_eagerly(self._embed_ids, ids)
+
+    def _embed_ids(self, ids: torch.Tensor) -> torch.Tensor:
+        ids.any().item()  # make_fx refuses this, whereas it would take numpy() for a constant.
         keys, row_indexes = np.unique(ids.cpu().numpy().ravel(), return_inverse=True)
-        values = self._read_rows(keys)
-        is_stored: Any = slice(None)
-        if self.padding_idx is not None:
-            is_stored = keys != self.padding_idx
-            values[~is_stored] = 0
-        rows = torch.from_numpy(values).to(ids.device)
-        rows = self._record_lookup(
-            rows, Lookup(keys[is_stored], operator.itemgetter(is_stored),
-                         lambda: np.asarray(np.bincount(row_indexes)[is_stored])))
+        is_stored = (np.full(len(keys), True) if self.padding_idx is None
+                     else keys != self.padding_idx)
+        rows = self._look_up_rows(convert_keys(keys[is_stored]),
+                                  lambda: np.asarray(np.bincount(row_indexes)[is_stored]))
+        for index in np.flatnonzero(~is_stored):
+            rows = torch.cat([rows[:index], rows.new_zeros(1, rows.shape[1]), rows[index:]])
         indexes = torch.from_numpy(row_indexes).to(ids.device)
-        return rows.index_select(0, indexes).reshape(*ids.shape, rows.shape[1])
+        return rows.to(ids.device).index_select(0, indexes).reshape(*ids.shape, rows.shape[1])
+
+
+class LinearMap(torch.autograd.Function):
+    """Applies a linear function of NumPy arrays, given its transpose."""
+
+    @staticmethod
+    def forward(context: Any, values: torch.Tensor, function: Callable[[Values], Values],
+                transpose: Callable[[Values], Values]) -> torch.Tensor:
+        context.backward_functions = transpose, function
+        return torch.from_numpy(function(values.detach().numpy()))
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor) -> tuple[torch.Tensor, None, None]:
+        return LinearMap.apply(gradients[0], *context.backward_functions), None, None
 
 
 class FieldEmbedding(SparseModule):
@@ -175,22 +218,14 @@ class FieldEmbedding(SparseModule):
     A field's vector is the sum of its features' rows, each times the feature's value.
     """
 
-    _unit_rows: NDArray[Any]
-
     def list_known_keys(self, unit: Unit) -> NDArray[np.uint64] | None:
         return unit.examples.distinct_keys if unit.job.field_count > 0 else None
 
-    def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
-        super().attach_unit(unit, rows)
-        if self.table in rows:
-            self._unit_rows = rows[self.table]
-
     def forward(self, examples: Examples) -> torch.Tensor:
-        source = self._get_source()
-        is_pulled = (isinstance(source, Unit) and source.job.field_count > 0
-                     and examples is source.examples)
-        rows = self._unit_rows if is_pulled else self._read_rows(examples.distinct_keys)
-        sums = torch.from_numpy(examples.sum_rows_by_field(rows))
-        return self._record_lookup(
-            sums, Lookup(examples.distinct_keys, examples.sum_gradients_by_key,
-                         lambda: np.bincount(examples.key_indexes)))
+        return self._run_eagerly(self._embed_fields, examples)
+
+    def _embed_fields(self, examples: Examples) -> torch.Tensor:
+        rows = self._look_up_rows(examples.distinct_keys, lambda: np.bincount(examples.key_indexes))
+        sums: torch.Tensor = LinearMap.apply(rows, examples.sum_rows_by_field,
+                                             examples.sum_gradients_by_key)
+        return sums

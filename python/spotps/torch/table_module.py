@@ -13,14 +13,14 @@ from spotps.errors import Error
 from spotps.model import Model
 from spotps.unit import Unit
 
-# The name of the parameter that stands for the rows of a sparse table.
-PLACEHOLDER_NAME = "table_rows_placeholder"
+# The name of the parameter that has a unit's rows of a sparse table.
+ROWS_NAME = "table_rows"
 
 
 def list_stored_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
-    """Returns the parameters of module by name, without the placeholders of sparse tables."""
+    """Returns the parameters of module by name, without the rows of sparse tables."""
     return {name: parameter for name, parameter in module.named_parameters()
-            if name.rpartition(".")[2] != PLACEHOLDER_NAME}
+            if name.rpartition(".")[2] != ROWS_NAME}
 
 
 class TableModule(torch.nn.Module):

@@ -26,6 +26,9 @@ namespace {
 constexpr double kMaxRoundCount = 3000;
 // Below this size, a unit's fixed cost in a framework exceeds that of its rows.
 constexpr double kMinUnitRowCount = 512;
+// A small input has fewer rounds instead of smaller units. Batch normalization fails on one row,
+// and the units of a text file vary around their mean.
+constexpr double kMinBatchRowCount = 32;
 constexpr double kMaxUnitFeatureCount = 1 << 18;
 // Units grow beyond the minimum once this many can be in flight.
 constexpr double kPlannedPartitionCount = 1024;
@@ -112,9 +115,9 @@ void divide_input(const JobOptions& options, pb::Workload& workload, pb::JobSpec
                                    workload.layout().epoch_count());
   const double row_count = std::max<double>(spec.estimated_example_count(), 1);
   const double clock_row_count = std::max(row_count / choose_round_count(row_count), 1.0);
+  const double max_row_count = options.unit_size.value_or(
+      std::max(kMaxUnitFeatureCount / std::max(manifest.mean_feature_count(), 1.0), 1.0));
   if (!options.partition_count) {
-    const double max_row_count = options.unit_size.value_or(
-        std::max(kMaxUnitFeatureCount / std::max(manifest.mean_feature_count(), 1.0), 1.0));
     const double min_row_count = options.unit_size.value_or(kMinUnitRowCount);
     const double useful_count =
         std::min<double>(std::floor(clock_row_count / min_row_count), kPlannedPartitionCount);
@@ -123,7 +126,8 @@ void divide_input(const JobOptions& options, pb::Workload& workload, pb::JobSpec
   }
   const double unit_row_count = options.unit_size
                                     ? *options.unit_size
-                                    : std::max(clock_row_count / spec.partition_count(), 1.0);
+                                    : std::max(clock_row_count / spec.partition_count(),
+                                               std::min(kMinBatchRowCount, max_row_count));
   spec.set_clock_count(
       std::max(std::llround(row_count / unit_row_count / spec.partition_count()), 1LL));
 }

@@ -31,12 +31,14 @@ def test_embedding_is_trained_only_while_it_requires_gradients(tmp_path, frozen_
     assert (table.lookup(table.keys) != initial_rows).any(axis=1).tolist() == [False, True, False]
 
 
-def test_placeholder_parameter_changes_no_layout_and_has_a_gradient(tmp_path):
+def test_parameter_of_rows_changes_no_layout_and_has_a_gradient(tmp_path):
     module = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4), torch.nn.Linear(4, 1))
     network = spotps_torch.Dense("dense", module)
-    assert list(module.state_dict()) == ["0.table_rows_placeholder", "1.weight", "1.bias"]
+    assert list(module.state_dict()) == ["0.table_rows", "1.weight", "1.bias"]
     module.load_state_dict(module.state_dict())
     module.load_state_dict({"1.weight": module[1].weight, "1.bias": module[1].bias})
+    module.load_state_dict({"0.table_rows_placeholder": torch.zeros(2, 256),  # Of 0.4.0.
+                            **module[1].state_dict(prefix="1.")})
     torch.nn.init.xavier_uniform_(next(module.parameters()))
 
     def compute_gradients(unit):
@@ -51,7 +53,7 @@ def test_placeholder_parameter_changes_no_layout_and_has_a_gradient(tmp_path):
     spotps_torch.Dense("dense", plain_module).attach_model(model)
 
 
-def test_loops_over_parameters_give_the_results_of_the_dense_ones(tmp_path):
+def test_loops_over_parameters_include_the_rows(tmp_path):
     linear = torch.nn.Linear(4, 1)
     network = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4),
                                   spotps_torch.Dense("dense", linear))
@@ -59,59 +61,34 @@ def test_loops_over_parameters_give_the_results_of_the_dense_ones(tmp_path):
         torch.nn.init.ones_(parameter)
     assert dict(network.named_parameters()).keys() <= network.state_dict().keys()
 
-    def compute_penalty(module):
-        return sum(parameter.square().mean() for parameter in module.parameters())
+    def run_step(module):
+        """Returns the loss and the norms of the gradient."""
+        loss = module(torch.arange(5)).sum() + sum(
+            parameter.square().sum().sqrt() for parameter in module.parameters())
+        module.zero_grad()
+        loss.backward()
+        return [loss.item(), *(
+            torch.nn.utils.clip_grad_norm_(module.parameters(), 1e9, norm_type).item()
+            for norm_type in [1, float("inf")])]
 
     def compute_gradients(unit):
         with spotps_torch.train_unit(network, unit):
-            assert compute_penalty(network) == compute_penalty(linear)
-            (network(torch.arange(5)).sum() + compute_penalty(network)).backward()
-            for norm_type in [1, float("inf")]:
-                expected_norm, norm = (
-                    torch.nn.utils.clip_grad_norm_(module.parameters(), 1e9, norm_type).item()
-                    for module in [linear, network])
-                assert norm == pytest.approx(expected_norm)
+            rows = network[0](torch.arange(5)).detach()
+            local_network = torch.nn.Sequential(
+                torch.nn.Embedding.from_pretrained(rows, freeze=False), linear)
+            assert run_step(local_network) == pytest.approx(run_step(network), rel=1e-5)
 
     run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3), tmp_path / "out",
                    compute_gradients)
 
 
-def test_placeholder_has_a_finite_gradient_under_a_square_root_and_a_normalization(tmp_path):
-    network = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4),
-                                  spotps_torch.Dense("dense", torch.nn.Linear(4, 1)))
-
-    def compute_gradients(unit):
-        with spotps_torch.train_unit(network, unit):
-            penalty = sum(parameter.square().sum().sqrt() for parameter in network.parameters())
-            (network(torch.arange(5)).sum() + penalty).backward()
-            for parameter in network.parameters():
-                assert (parameter.grad / parameter.grad.norm()).isfinite().all()
-
-    run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 3), tmp_path / "out",
-                   compute_gradients)
-
-
-def test_placeholder_adds_nothing_to_a_penalty_of_standard_deviations(tmp_path):
-    embedding = spotps_torch.Embedding("embedding", 4)
-
-    def compute_gradients(unit):
-        with spotps_torch.train_unit(embedding, unit):
-            (parameter,) = embedding.parameters()
-            penalty = parameter.std() + parameter.std(0).sum() + parameter.std(1).sum()
-            assert penalty == 0
-            (embedding(torch.arange(5)).sum() + penalty).backward()
-            assert parameter.grad.isfinite().all()
-
-    run_custom_job(spotps.Job(spotps_torch.make_tables(embedding), 1, 3), tmp_path / "out",
-                   compute_gradients)
-
-
-@pytest.mark.xfail(strict=True, raises=RuntimeError,
-                   reason="journal/bugs/zero-placeholder-nan-gradient.md")
 def test_state_loads_into_a_module_without_the_embedding():
-    network = torch.nn.Sequential(spotps_torch.Embedding("embedding", 4), torch.nn.Linear(4, 1))
+    """As for torch.nn.Embedding, the state has one entry that the other module must ignore."""
     plain_network = torch.nn.Sequential(torch.nn.Identity(), torch.nn.Linear(4, 1))
-    plain_network.load_state_dict(network.state_dict())
+    for embedding, key in [(torch.nn.Embedding(9, 4), "0.weight"),
+                           (spotps_torch.Embedding("embedding", 4), "0.table_rows")]:
+        state = torch.nn.Sequential(embedding, torch.nn.Linear(4, 1)).state_dict()
+        assert plain_network.load_state_dict(state, strict=False) == ([], [key])
 
 
 def test_lookups_without_gradients_may_exceed_the_size_of_a_push(tmp_path):

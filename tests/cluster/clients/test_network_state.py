@@ -120,9 +120,7 @@ def test_embedding_has_the_gradient_of_a_local_one(tmp_path):
 
 
 @pytest.mark.parametrize("set_to_none", [False, True])
-@pytest.mark.parametrize("adds_zero", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="journal/bugs/noise-restores-discarded-gradient.md"))])
+@pytest.mark.parametrize("adds_zero", [False, True])
 def test_saved_gradients_are_restored_after_zero_grad(tmp_path, set_to_none, adds_zero):
     restored_weights = [(1, 2, 4), (1,), (2,), (4,)]
     network = torch.nn.ModuleList(spotps_torch.Embedding(f"rows{index}", 1, optimizer="add")
@@ -166,30 +164,6 @@ def test_unit_runs_in_inference_mode(tmp_path):
     model, _ = run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 1),
                               tmp_path / "out", process_unit)
     np.testing.assert_array_equal(model["rows"].lookup(IDS.numpy()), outputs[0])
-
-
-def test_centering_all_gradients_leaves_an_embedding_trained(tmp_path):
-    network = spotps_torch.Embedding("rows", 1, optimizer="add")
-
-    def center_gradients():
-        network(IDS).sum().backward()
-        for parameter in network.parameters():
-            parameter.grad -= parameter.grad.mean()
-
-    assert train_network(network, tmp_path / "out", center_gradients)["rows"].lookup([0]) == 1
-
-
-def test_assigned_gradient_of_an_embedding_is_refused(tmp_path):
-    network = spotps_torch.Embedding("rows", 1)
-    (parameter,) = network.parameters()
-
-    def process_unit(unit):
-        with pytest.raises(ValueError, match="'rows'.*backward"):
-            with spotps_torch.train_unit(network, unit):
-                (parameter.grad,) = torch.autograd.grad(network(IDS).sum(), parameter)
-
-    run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 1), tmp_path / "out",
-                   process_unit)
 
 
 def test_new_running_statistics_outside_dense_are_refused(tmp_path):

@@ -1,10 +1,11 @@
-"""An embedding pushes the gradients of the backward passes that torch.nn.Embedding retains."""
+"""An embedding pushes the gradient that torch.nn.Embedding holds after the same operations."""
 
 import contextlib
-import itertools
+import copy
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 import spotps
@@ -12,9 +13,23 @@ from custom_jobs import run_custom_job
 
 torch = pytest.importorskip("torch")
 spotps_torch = pytest.importorskip("spotps.torch")
+checkpoint = pytest.importorskip("torch.utils.checkpoint").checkpoint
 torch.set_num_threads(1)
 
 KEY_COUNT = 40
+IDS = torch.arange(5)
+
+
+@pytest.fixture
+def few_spare_rows(monkeypatch):
+    """An embedding's parameter starts with two rows, so lookups make it grow."""
+    monkeypatch.setattr(spotps_torch.embedding, "SPARE_VALUE_COUNT", 0)
+
+
+def run_unit(network, output_directory, process_unit, **job_options):
+    job = spotps.Job(spotps_torch.make_tables(network), 1,
+                     **(job_options or {"clock_count": 1}))
+    return run_custom_job(job, output_directory, process_unit)[0]
 
 
 def raise_error(gradient):
@@ -22,117 +37,129 @@ def raise_error(gradient):
 
 
 class Program:
-    """Operations on the gradients of a network. Consecutive backward passes use different keys."""
+    """Operations on the gradients of a network. Consecutive lookups share one of their keys."""
 
-    def __init__(self, network, first_key):
-        self.network, self.first_key = network, first_key
+    def __init__(self, network, seed):
+        self.network, self.first_key = network, seed * KEY_COUNT
         self.parameters = list(network.parameters())
-        # As documented, arithmetic on gradients does not change those of a table's rows.
-        is_local = isinstance(network[0], torch.nn.Embedding)
-        self.scaled_parameters = self.parameters[1:] if is_local else self.parameters
-        self.pass_count = 0
-        self.has_assigned_gradients = False
+        self.optimizers = [torch.optim.SGD(self.parameters, 0.1, foreach=uses_foreach)
+                           for uses_foreach in (False, True)]
+        self.lookup_count = 0
         self.saved_gradients = [[None] * len(self.parameters)]
-        self.random = random.Random(first_key)
+        self.random = random.Random(seed)
 
-    def compute_loss(self, hook=None):
-        ids = torch.tensor([self.first_key + self.pass_count % KEY_COUNT])
-        self.pass_count += 1
-        rows = self.network[0](ids)
-        if hook is not None:
-            rows.register_hook(hook)
-        return (rows.float().sum() + 2 * self.network[0](ids).float().sum()
-                + sum(parameter.float().sum() for parameter in self.parameters[1:]))
+    def look_up_rows(self):
+        self.lookup_count += 1
+        return self.network[0](self.first_key + (self.lookup_count + IDS[:2]) % KEY_COUNT)
 
-    def list_gradients(self, parameters):
-        return [parameter.grad for parameter in parameters if parameter.grad is not None]
+    def compute_loss(self):
+        return ((self.look_up_rows() + 1).square().sum() + 3 * self.look_up_rows().sum()
+                + sum(parameter.sum() for parameter in self.parameters[1:]))
+
+    def list_gradients(self):
+        return [parameter.grad for parameter in self.parameters if parameter.grad is not None]
 
     def run_backward(self):
         self.compute_loss().backward()
-        self.has_assigned_gradients = False
+
+    def run_backward_twice(self):
+        loss = self.compute_loss()
+        loss.backward(retain_graph=True)
+        (loss + self.compute_loss()).backward()
+
+    def run_checkpoint(self):
+        scale = torch.ones((), requires_grad=True)
+        ids = self.first_key + torch.randperm(
+            KEY_COUNT, generator=torch.Generator().manual_seed(self.lookup_count))[:9]
+        loss = self.compute_loss() + checkpoint(lambda factor: factor * self.network[0](ids).sum(),
+                                                scale, use_reentrant=True)
+        (loss + self.compute_loss()).backward()
+
+    def add_penalty(self):
+        parameter = self.parameters[0]
+        # Its gradient is 0, because that of a row that is not looked up is not pushed.
+        (0 * parameter.sum() + self.compute_loss() + parameter.square().sum()).backward()
 
     def fail_backward(self):
+        loss = self.compute_loss()
+        rows = self.look_up_rows()
+        rows.register_hook(raise_error)
         with pytest.raises(RuntimeError, match="out of memory") as self.retained_error:
-            self.compute_loss(raise_error).backward()
+            (loss + rows.sum()).backward()
+        del self.retained_error
+
+    def select_inputs(self):
+        self.compute_loss().backward(inputs=self.parameters[:1])
 
     def inspect_gradients(self):
         torch.autograd.grad(self.compute_loss(), self.parameters)
 
-    def delete_gradients(self):
-        self.network.zero_grad(set_to_none=True)
+    def assign_gradients(self):
+        gradients = torch.autograd.grad(self.compute_loss(), self.parameters)
+        for parameter, gradient in zip(self.parameters, gradients):
+            parameter.grad = gradient.clone(memory_format=torch.contiguous_format)
 
-    def zero_gradients(self):
-        self.network.zero_grad(set_to_none=False)
-
-    def reset_gradients(self):
-        self.network.zero_grad(set_to_none=self.has_assigned_gradients)
-
-    def zero_embedding_gradient(self):
-        self.network[0].zero_grad(set_to_none=False)
-
-    def zero_with_foreach(self):
-        torch.optim.SGD(self.parameters, 0.1, foreach=True).zero_grad(set_to_none=False)
+    def call_zero_grad(self):
+        owner = self.random.choice([self.network, self.network[0], *self.optimizers])
+        owner.zero_grad(set_to_none=self.random.random() < 0.5)
 
     def zero_data(self):
-        for gradient in self.list_gradients(self.parameters):
+        for gradient in self.list_gradients():
             gradient.data.zero_()
 
     def zero_before_backward(self):
+        gradients = self.list_gradients()
         loss = self.compute_loss()
-        self.zero_data()
+        for gradient in gradients:
+            gradient.zero_()
         loss.backward()
 
     def save_gradients(self):
-        self.saved_gradients.append([None if parameter.grad is None else parameter.grad.clone()
-                                     for parameter in self.parameters])
+        self.saved_gradients.append(copy.deepcopy([each.grad for each in self.parameters]))
 
     def restore_gradients(self):
         for parameter, gradient in zip(self.parameters, self.random.choice(self.saved_gradients)):
-            if gradient is not None and parameter.grad is not None and self.random.random() < 0.5:
-                parameter.grad.copy_(gradient)
-            else:
-                parameter.grad = None if gradient is None else gradient.clone()
-                self.has_assigned_gradients = True
+            parameter.grad = copy.deepcopy(gradient)
 
-    def add_other_gradients(self):
-        self.save_gradients()
-        self.reset_gradients()
-        self.run_backward()
+    def add_saved_gradients(self):
         for parameter, gradient in zip(self.parameters, self.saved_gradients[-1]):
-            if gradient is not None:
-                parameter.grad += gradient
+            if gradient is not None and parameter.grad is not None:
+                parameter.grad = sum([parameter.grad, gradient])
 
     def scale_gradients(self):
-        factor = self.random.choice([1e-12, 1e-4, 0.5, 2])
-        for gradient in self.list_gradients(self.scaled_parameters):
+        factor = self.random.choice([1e-4, 0.5, -2])
+        for gradient in self.list_gradients():
             gradient *= factor
 
-    def clip_gradients(self):
-        torch.nn.utils.clip_grad_norm_(self.scaled_parameters, 1e-3)
+    def clip_norm(self):
+        torch.nn.utils.clip_grad_norm_(self.parameters, 0.7)
 
-    def center_gradients(self):
-        for gradient in self.list_gradients(self.scaled_parameters):
-            gradient -= gradient.mean()
+    def clip_values(self):
+        for gradient in self.list_gradients():
+            gradient.clamp_(-2.5, 2.5)
 
     def sparsify_gradients(self):
-        for gradient in self.list_gradients(self.scaled_parameters):
-            gradient[gradient.abs() < 1e-3] = 0
-
-    def add_noise(self):
-        generator = torch.Generator().manual_seed(1)
-        for gradient in self.list_gradients(self.scaled_parameters):
-            gradient += torch.randn(gradient.shape, generator=generator)
+        for gradient in self.list_gradients():
+            gradient[gradient.abs() < 2.1] = 0
 
 
-def check_sequences(output_directory, sequences, dtype=torch.float32, has_dense=True,
-                    allows_discarded_passes=False):
+FIXED_SHAPE_OPERATIONS = [Program.select_inputs, Program.inspect_gradients,
+                          Program.assign_gradients, Program.save_gradients,
+                          Program.restore_gradients, Program.add_saved_gradients]
+OPERATIONS = [*[Program.run_backward] * 4, Program.run_backward_twice, Program.run_checkpoint,
+              Program.add_penalty, Program.fail_backward, Program.call_zero_grad,
+              Program.call_zero_grad, Program.zero_data, Program.zero_before_backward,
+              Program.scale_gradients, Program.clip_norm, Program.clip_values,
+              Program.sparsify_gradients]
+
+
+def check_sequences(output_directory, sequences):
     """Runs each sequence of Program's methods on its own keys, with both kinds of embedding."""
     def make_network(embedding):
-        dense_modules = [spotps_torch.Dense("dense", torch.nn.Linear(2, 1))] if has_dense else []
-        return torch.nn.ModuleList([embedding, *dense_modules]).to(dtype)
+        return torch.nn.ModuleList([embedding, spotps_torch.Dense("dense", torch.nn.Linear(2, 1))])
 
     def run_sequence(network, index, context):
-        program = Program(network, index * KEY_COUNT)
+        program = Program(network, index)
         with context:
             for operation in sequences[index]:
                 operation(program)
@@ -142,158 +169,164 @@ def check_sequences(output_directory, sequences, dtype=torch.float32, has_dense=
             run_sequence(network, index, spotps_torch.train_unit(network, unit))
 
     network = make_network(spotps_torch.Embedding("rows", 1, optimizer="add"))
-    model, _ = run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 1),
-                              output_directory, process_unit)
+    model = run_unit(network, output_directory, process_unit)
     for index, sequence in enumerate(sequences):
         keys = list(range(index * KEY_COUNT, (index + 1) * KEY_COUNT))
-        embedding = torch.nn.Embedding(keys[-1] + 1, 1)
+        embedding = torch.nn.Embedding.from_pretrained(torch.zeros(keys[-1] + 1, 1), freeze=False)
         run_sequence(make_network(embedding), index, contextlib.nullcontext())
         gradient = embedding.weight.grad
-        expected_rows = [[0]] * KEY_COUNT if gradient is None else gradient[keys].tolist()
-        rows = model["rows"].lookup(keys).tolist()
-        if allows_discarded_passes:  # One pass has the gradient 3.
-            expected_rows = [row if row == [3] else expected_row
-                             for row, expected_row in zip(rows, expected_rows)]
-        assert rows == expected_rows, (
-            f"sequence {index}: {' '.join(operation.__name__ for operation in sequence)}")
+        np.testing.assert_allclose(
+            model["rows"].lookup(keys), 0 if gradient is None else gradient[keys], rtol=1e-4,
+            err_msg=f"sequence {index}: {' '.join(operation.__name__ for operation in sequence)}")
 
 
-@pytest.mark.parametrize("has_dense", [False, True])
-@pytest.mark.parametrize("dtype", ["float32", "float64", "bfloat16", "float16"])
-@pytest.mark.parametrize("has_ambiguous_zeros", [False, True])
-def test_random_operations_give_the_gradient_of_a_local_embedding(tmp_path, dtype, has_dense,
-                                                                  has_ambiguous_zeros):
-    weights = {Program.run_backward: 10, Program.fail_backward: 2, Program.inspect_gradients: 1,
-               Program.delete_gradients: 1, Program.zero_gradients: 1, Program.zero_with_foreach: 1,
-               Program.zero_data: 1, Program.zero_before_backward: 1, Program.save_gradients: 5,
-               Program.restore_gradients: 4, Program.add_other_gradients: 2,
-               Program.scale_gradients: 3, Program.clip_gradients: 2}
-    if dtype == "float16":
-        del weights[Program.clip_gradients]  # PyTorch 1.13 lacks it on a CPU.
-    if not has_ambiguous_zeros:
-        weights[Program.reset_gradients] = sum(map(weights.pop, [
-            Program.zero_gradients, Program.zero_with_foreach, Program.zero_data,
-            Program.zero_before_backward]))
-    sequences = [random.Random(seed).choices(list(weights), weights.values(), k=1 + seed % 40)
-                 for seed in range(120)]
-    check_sequences(tmp_path / "out", sequences, getattr(torch, dtype), has_dense,
-                    allows_discarded_passes=has_ambiguous_zeros)
+def draw_sequences(operations):
+    return [random.Random(seed).choices(operations, k=1 + seed % 30) for seed in range(200)]
 
 
-def test_reset_discards_any_number_of_backward_passes(tmp_path):
-    check_sequences(tmp_path / "out", [
-        [Program.run_backward] * 300 + [reset] + [Program.run_backward] * pass_count
-        + [Program.clip_gradients]
-        for reset in (Program.delete_gradients, Program.zero_gradients)
-        for pass_count in (0, 1, 300)])
+def test_random_operations_give_the_gradient_of_a_local_embedding(tmp_path):
+    check_sequences(tmp_path / "out", draw_sequences(OPERATIONS + FIXED_SHAPE_OPERATIONS))
 
 
-def test_sum_of_gradients_keeps_any_number_of_backward_passes(tmp_path):
-    def add_saved_gradients(program):
-        for parameter, gradient in zip(program.parameters, program.saved_gradients[-1]):
-            parameter.grad += gradient
-
-    passes = [Program.run_backward] * 300
-    check_sequences(tmp_path / "out", [
-        [*passes, Program.save_gradients, Program.delete_gradients, *passes, add_saved_gradients]])
+def test_random_operations_give_that_gradient_while_the_parameter_grows(tmp_path, few_spare_rows):
+    check_sequences(tmp_path / "out", draw_sequences(OPERATIONS))
 
 
-def test_arithmetic_on_gradients_discards_no_backward_pass(tmp_path):
-    check_sequences(tmp_path / "out", [
-        [Program.run_backward, Program.zero_embedding_gradient]
-        + [Program.run_backward, Program.clip_gradients] * 20,
-        [Program.run_backward, Program.center_gradients] * 20,
-        [Program.run_backward, Program.sparsify_gradients] * 20])
-
-
-def keep_largest_value(values):
-    indexes = values.flatten().abs().topk(1).indices
-    return torch.zeros_like(values).put_(indexes, values.take(indexes))
-
-
-COMPRESSIONS = [
-    keep_largest_value, torch.sign, torch.neg, torch.clone,
-    lambda values: values.half().float(),
-    lambda values: values * (values.abs() > 0.5),
-    lambda values: values.masked_fill(values.abs() < 100, 0),
-    lambda values: values.masked_fill(torch.rand_like(values) < 0.5, 0),
-    lambda values: values * (torch.rand_like(values) < 0.5),
-    lambda values: values + torch.randn_like(values),
-    lambda values: (values * 10).to(torch.int8) / 10,
-    lambda values: values - values.mean(-1, keepdim=True),
-    lambda values: (values - values.mean()) / (values.std(unbiased=False) + 1e-30)]
-
-
-@pytest.mark.parametrize("has_dense", [False, True])
-def test_compression_of_gradients_discards_no_backward_pass(tmp_path, has_dense):
-    def list_sequences(first_function, second_function):
-        def compress_gradients(program):
-            for parameter in program.scaled_parameters:
-                parameter.grad = second_function(first_function(parameter.grad))
-
-        def sum_saved_gradients(program):
-            for parameter, *gradients in zip(program.parameters, *program.saved_gradients[1:]):
-                parameter.grad = sum(gradients)
-
-        return [[Program.run_backward] * 3 + [compress_gradients],
-                [Program.run_backward, compress_gradients] * 2 + [Program.add_other_gradients],
-                [Program.add_other_gradients] * 3 + [compress_gradients],
-                [Program.run_backward, compress_gradients, Program.save_gradients,
-                 Program.delete_gradients] * 3 + [sum_saved_gradients]]
-
-    torch.manual_seed(1)
-    check_sequences(tmp_path / "out", [
-        sequence for functions in itertools.product(COMPRESSIONS, repeat=2)
-        for sequence in list_sequences(*functions)], has_dense=has_dense)
-
-
-def test_concurrent_backward_pass_restores_no_discarded_one(tmp_path):
-    def interleave_passes(program):
-        def run_other_pass(*_):
-            if losses:
-                with ThreadPoolExecutor(1) as pool:
-                    pool.submit(losses.pop().backward).result()
-
-        # This hook precedes the embedding's, and follows the change of the parameter's gradient.
-        losses = []
-        accumulator = program.parameters[0].clone().grad_fn.next_functions[0][0]
-        with accumulator.register_hook(run_other_pass):
-            program.run_backward()
-            program.zero_gradients()
-            losses.append(program.compute_loss())
-            program.run_backward()
-        assert not losses
-
-    check_sequences(tmp_path / "out", [[interleave_passes]])
-
-
-def test_restored_zeros_discard_a_backward_pass_beside_dense_gradients(tmp_path):
-    def restore_last_gradients(program):
-        for parameter, gradient in zip(program.parameters, program.saved_gradients[-1]):
-            parameter.grad = gradient
-
-    check_sequences(tmp_path / "out", [
-        [Program.run_backward, Program.zero_embedding_gradient, Program.save_gradients,
-         Program.run_backward, restore_last_gradients]])
-
-
-def test_noise_discards_no_backward_pass(tmp_path):
-    check_sequences(tmp_path / "out", [
-        [Program.run_backward, Program.add_noise] * 3,
-        [Program.add_other_gradients] * 3 + [Program.add_noise]])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/noise-restores-discarded-gradient.md")
-@pytest.mark.parametrize("operation", [Program.add_noise, Program.sparsify_gradients,
-                                       Program.center_gradients])
-def test_noise_restores_no_discarded_backward_pass(tmp_path, operation):
-    check_sequences(tmp_path / "out", [
-        [Program.run_backward, Program.zero_gradients, Program.run_backward, operation]])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/zero-grad-keeps-failed-backward.md")
-@pytest.mark.parametrize("reset", [Program.zero_data, Program.zero_with_foreach])
+@pytest.mark.parametrize("reset", [Program.zero_data, Program.call_zero_grad])
 def test_unobserved_reset_discards_a_backward_pass(tmp_path, reset):
-    check_sequences(tmp_path / "out", [[Program.run_backward, reset, Program.run_backward]])
+    check_sequences(tmp_path / "out", [[Program.run_backward] * 300 + [reset, Program.run_backward]]
+                    + [[Program.run_backward, reset, Program.run_backward]] * 30)
+
+
+def test_noise_restores_no_discarded_backward_pass(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+    noise = torch.randn(network.table_rows.shape, generator=torch.Generator().manual_seed(1))
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            (100 * network(IDS)).sum().backward()
+            network.zero_grad(set_to_none=False)
+            network(IDS).sum().backward()
+            network.table_rows.grad += noise
+
+    table = run_unit(network, tmp_path / "out", process_unit)["rows"]
+    np.testing.assert_array_equal(table.values, 1 + noise[:len(IDS)])
+
+
+def test_hook_of_a_growing_parameter_sees_each_gradient_once(tmp_path, few_spare_rows):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+    network.table_rows.register_hook(lambda gradient: gradient / 2)
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            penalty = 8 * network.table_rows.sum()  # Of the first two rows.
+            (penalty + sum(network(IDS[:count]).sum() for count in (1, 3, 5))).backward()
+
+    table = run_unit(network, tmp_path / "out", process_unit)["rows"]
+    assert table.values.ravel().tolist() == [5.5, 5, 1, 0.5, 0.5]
+
+
+def test_concurrent_passes_keep_all_gradients_while_the_parameter_grows(tmp_path, few_spare_rows):
+    network = spotps_torch.Embedding("rows", 64, optimizer="add", initial_stddev=0)
+
+    def run_pass(index):
+        (network(IDS).sum() + network(torch.tensor([5 + index])).sum()).backward()
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit), ThreadPoolExecutor(4) as pool:
+            list(pool.map(run_pass, range(1000)))
+
+    table = run_unit(network, tmp_path / "out", process_unit)["rows"]
+    assert table.values.tolist() == [[1000] * 64] * 5 + [[1] * 64] * 1000
+
+
+def test_operations_that_would_lose_a_gradient_raise(tmp_path, few_spare_rows):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+    parameter = network.table_rows
+
+    def process_unit(unit):
+        for run_pass in (lambda loss: loss.backward(inputs=[parameter]),
+                         lambda loss: torch.autograd.grad(loss, parameter)):
+            with pytest.raises(spotps.Error, match="'rows' has grown between lookups"):
+                with spotps_torch.train_unit(network, unit):
+                    run_pass(network(IDS[:2]).sum() + network(IDS).sum())
+        with pytest.raises(RuntimeError, match="size"), spotps_torch.train_unit(network, unit):
+            total = torch.zeros_like(parameter)
+            network(IDS).sum().backward()
+            total += parameter.grad
+        with pytest.raises(RuntimeError, match="size"), spotps_torch.train_unit(network, unit):
+            (parameter.square().sum() + network(IDS).sum()).backward()
+        with pytest.raises(spotps.Error, match="'rows' was replaced"):
+            with spotps_torch.train_unit(network, unit):
+                network.table_rows = torch.nn.Parameter(parameter.detach())
+        network.table_rows = parameter
+        with spotps_torch.train_unit(network, unit):
+            loss = network(IDS).sum()
+        with pytest.raises(spotps.Error, match="after their train_unit has ended"):
+            with spotps_torch.train_unit(network, unit):
+                loss.backward()
+
+    assert not run_unit(network, tmp_path / "out", process_unit)["rows"].values.any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/selected-inputs-miss-lookup-before-growth.md")
+def test_selected_inputs_get_the_gradient_of_a_lookup_before_growth(tmp_path, few_spare_rows):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            loss = network(IDS[:2]).sum()
+            network(IDS)
+            loss.backward(inputs=[network.table_rows])
+
+    assert run_unit(network, tmp_path / "out", process_unit)["rows"].lookup([0]) == 1
+
+
+def test_lookups_read_the_parameter(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add", padding_idx=1)
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            network(IDS[:3])
+            network.table_rows.data += 2
+            with torch.no_grad():
+                assert network(IDS).ravel().tolist() == [2, 0, 2, 0, 0]
+            assert network(IDS).ravel().tolist() == [2, 0, 2, 0, 0]
+
+    run_unit(network, tmp_path / "out", process_unit)
+
+
+def test_field_embedding_pushes_the_clipped_gradient_of_all_its_uses(tmp_path):
+    network = spotps_torch.FieldEmbedding("rows", 2, optimizer="add", initial_stddev=1)
+    other_examples = next(spotps.read_examples("synthetic:rows=20,real_values,held_out"))
+    expected_rows = {}
+
+    def compute_loss(look_up_fields, penalty, examples):
+        sums = look_up_fields(examples)
+        (slopes,) = torch.autograd.grad(sums.sin().sum(), sums, create_graph=True)
+        return penalty + slopes.sum() + look_up_fields(other_examples).square().sum()
+
+    def process_unit(unit):
+        keys = np.union1d(unit.examples.distinct_keys, other_examples.distinct_keys)
+        rows = torch.from_numpy(unit.pull("rows", keys)).requires_grad_()
+
+        def look_up_fields(examples):
+            indexes = (torch.repeat_interleave(torch.from_numpy(examples.offsets).diff()),
+                       torch.from_numpy(examples.fields))
+            values = torch.from_numpy(examples.values)[:, None]
+            terms = rows[np.searchsorted(keys, examples.keys)] * values
+            return torch.zeros(len(examples), 39, 2).index_put(indexes, terms, accumulate=True)
+
+        penalty = rows[np.searchsorted(keys, unit.examples.distinct_keys)].norm()
+        compute_loss(look_up_fields, penalty, unit.examples).backward()
+        torch.nn.utils.clip_grad_norm_(rows, 10)
+        expected_rows.update(zip(keys.tolist(), (rows + rows.grad).tolist()))
+        with spotps_torch.train_unit(network, unit):
+            compute_loss(network, (network.table_rows + 0).norm(), unit.examples).backward()
+            torch.nn.utils.clip_grad_norm_(network.parameters(), 10)
+
+    table = run_unit(network, tmp_path / "out", process_unit,
+                     data="synthetic:rows=20,real_values")["rows"]
+    assert table.keys.tolist() == list(expected_rows)
+    np.testing.assert_allclose(table.values, list(expected_rows.values()), atol=1e-5)

@@ -112,3 +112,24 @@ def test_embedding_counts_every_occurrence_for_admission(tmp_path):
                               ["--admission-count=3", "--unit-size=1000"])
     assert model["ids"].keys.tolist() == [2**64 - 1]
     assert (len(model["keys"]), len(model["fields"])) == (1, 1)
+
+
+@pytest.mark.parametrize("order", ["time", "shuffle"])
+@pytest.mark.parametrize("row_count", [2, 33, 400])
+def test_default_units_suit_batch_normalization(tmp_path, row_count, order):
+    data_path = tmp_path / "clicks.csv"
+    data_path.write_text("click,item\n" + "".join(f"{index % 2},{'i' * (1 + index * 7 % 40)}\n"
+                                                  for index in range(row_count)))
+    network = torch.nn.Sequential(spotps_torch.FieldEmbedding("factors", 2), torch.nn.Flatten(),
+                                  spotps_torch.Dense("dense", torch.nn.BatchNorm1d(2)))
+    row_counts = []
+
+    def process_unit(unit):
+        row_counts.append(len(unit.examples))
+        with spotps_torch.train_unit(network, unit):
+            network(unit.examples).sum().backward()
+
+    run_custom_job(spotps.Job(spotps_torch.make_tables(network), data=data_path), tmp_path / "out",
+                   process_unit, [f"--order={order}"])
+    assert sum(row_counts) == row_count
+    assert min(row_counts) >= min(row_count, 16)
