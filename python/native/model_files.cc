@@ -22,7 +22,7 @@ py::array view_part_file(const models::MappedPart& part) {
 // Returns the contents of each part by file name.
 py::dict view_part_files(const models::StoredModel& model) {
   const pb::ModelMetadata& metadata = model.get_metadata();
-  const py::dict files;
+  py::dict files;
   for (int table = 0; table < metadata.tables_size(); ++table) {
     for (int part = 0; part < metadata.tables(table).parts_size(); ++part) {
       files[py::str(metadata.tables(table).parts(part).file())] =
