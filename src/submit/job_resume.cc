@@ -163,6 +163,10 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec, boo
 }  // namespace
 
 Result<pb::JobSpec> plan_command(const JobCommand& command) {
+  // Planning reads the warm-start model several times. Its own reads report their errors.
+  const std::string& init_model = command.run.init_model_directory;
+  const Result<pb::ModelMetadata> first_metadata =
+      init_model.empty() ? pb::ModelMetadata() : models::read_model_metadata(init_model);
   ASSIGN_OR_RETURN(JobOptions job,
                    add_model_input_options(command.job, command.run.init_model_directory));
   ASSIGN_OR_RETURN(const auto listed_files, list_input(job.input, command.run));
@@ -174,6 +178,13 @@ Result<pb::JobSpec> plan_command(const JobCommand& command) {
       compute_command_fingerprint(command.job, command.run, !command.is_job_in_output));
   mark_inherited_settings(command.job, spec);
   ASSIGN_OR_RETURN(spec, prepare_job(command.run, std::move(spec)));
+  RETURN_IF_ERROR(first_metadata.status());
+  if (has_warm_start(spec) &&
+      spec.settings().at(models::kInitModelSetting) != models::identify_model(*first_metadata)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "--init-model {} was replaced while the job was planned; repeat the command",
+                      object_store::redact_location(init_model));
+  }
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
   RETURN_IF_ERROR(record_input_files(command.run, listed_files, workload));
   record_input_fingerprints(command.run, listed_files, workload, spec);

@@ -114,7 +114,7 @@ class SparseModule(TableModule):
                 counts[rows.find_indexes(lookup.keys)] += (
                     lookup.count_occurrences() if table.update_dimension > table.dimension else 1)
         is_used: Any = slice(None) if counts.all() else (counts > 0) | gradients.any(axis=1)
-        self._buffer_lookup(unit, Lookup(rows.keys[is_used], lambda: counts[is_used], True),
+        self._buffer_lookup(unit, Lookup(rows.keys[is_used], counts[is_used].copy, True),
                             unit.update, gradients[is_used])
 
     def _buffer_lookup(self, unit: Unit, lookup: Lookup,

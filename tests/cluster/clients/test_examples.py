@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import spotps
-from harness import REPOSITORY_DIRECTORY, SPOTPS_BINARY, get_status, wait_until
+from harness import FIXTURE_DIRECTORY, REPOSITORY_DIRECTORY, SPOTPS_BINARY, get_status, wait_until
 
 EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
 
@@ -117,7 +117,7 @@ def test_cpp_worker_builds_against_the_installed_package(start_train, tmp_path):
     report = train.read_report()
     assert (report["example_count"], report["validation_example_count"]) == (200_000, 20_000)
     assert report["validation_log_loss"] < 0.9 * report["validation_base_log_loss"]
-    model = REPOSITORY_DIRECTORY / "tests" / "cluster" / "models-v1" / "criteo-lr" / "model"
+    model = FIXTURE_DIRECTORY / "models-v1" / "criteo-lr" / "model"
     output = subprocess.check_output([build_directory / "score_row", model, "I1", "7", "I2", "6"])
     expected, intercept_only = spotps.Predictor(model).predict([{"I1": 7, "I2": 6}, {}])
     assert float(output) == pytest.approx(expected, rel=1e-5) != intercept_only

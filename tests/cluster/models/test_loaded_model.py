@@ -1,10 +1,12 @@
 """A loaded model never changes, whatever happens to its files or its path."""
 
 import copy
+import json
 import os
 import pickle
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +14,7 @@ import pytest
 
 import spotps
 from harness import FIXTURE_DIRECTORY, SPOTPS_BINARY
+from storage_server import StorageServer, make_environment
 
 MODELS_DIRECTORY = FIXTURE_DIRECTORY / "models-v1"
 MODEL_DIRECTORY = MODELS_DIRECTORY / "csv-fm" / "model"
@@ -94,6 +97,27 @@ def test_export_prints_the_model_that_it_opened(tmp_path, change_model):
         change_model(directory)
         is_unchanged = first_line + process.stdout.read() == expected
     assert is_unchanged and process.returncode == 0
+
+
+def test_warm_start_refuses_a_model_that_is_replaced_during_planning(tmp_path, model_link):
+    other_directory = shutil.copytree(MODEL_DIRECTORY, tmp_path / "other")
+    metadata = json.loads((other_directory / "model.json").read_text())
+    (other_directory / "model.json").write_text(json.dumps({**metadata, "job_id": "7"}))
+
+    def replace_model(handler):
+        with tempfile.TemporaryDirectory(dir=tmp_path) as directory:
+            os.symlink(other_directory, f"{directory}/link")
+            os.replace(f"{directory}/link", model_link)
+
+    with StorageServer() as server:
+        server.put_object("/bucket/input.csv", INPUT_PATH.read_bytes())
+        server.select_request_fault = replace_model
+        train = subprocess.run(
+            [SPOTPS_BINARY, "train", "--data", "s3://bucket/input.csv", "--model", "fm",
+             "--init-model", model_link, "--output", "out"],
+            env=make_environment(server.url), capture_output=True, text=True)
+    assert "was replaced while the job was planned" in train.stderr
+    assert train.returncode != 0 and not Path("out/model").exists()
 
 
 @pytest.mark.parametrize("protocol", PROTOCOLS)
