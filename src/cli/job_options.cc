@@ -52,7 +52,7 @@ void add_model_options(OptionGroup group, submit::JobOptions& options) {
   group.add("--learning-rate", options.learning_rate,
             "Learning rate of the linear weights [searched], or of dcn's embeddings [0.1]");
   group.add("--dense-learning-rate", options.dense_learning_rate,
-            "dcn: learning rate of the dense layers [1.5]");
+            "dcn: learning rate of the dense layers [1.5; less below 1M rows]");
   group.add("--factor-learning-rate", options.factor_learning_rate,
             "fm, mf: learning rate of the factors [searched]");
   group.add("--factor-decay", options.factor_decay,

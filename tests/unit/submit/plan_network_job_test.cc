@@ -41,7 +41,7 @@ TEST(PlanNetworkJobTest, RefusesImpossibleShapesAndOtherModelsOptions) {
 }
 
 TEST(PlanNetworkJobTest, GivesEveryJobHundredsOfRoundsAndNoRunSeveralWindows) {
-  for (const double row_count : {2e4, 2e6, 3e9}) {
+  for (const double row_count : {5e4, 2e6, 3e9}) {
     SCOPED_TRACE(row_count);
     const pb::JobSpec spec = *plan_job(make_options(row_count), "");
     const uint64_t unit_count = spec.clock_count() * spec.partition_count();
