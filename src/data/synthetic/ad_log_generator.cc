@@ -1,5 +1,6 @@
 #include "data/synthetic/ad_log_generator.h"
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <numbers>
@@ -7,6 +8,7 @@
 
 #include "data/feature_keys.h"
 #include "data/synthetic/click_kernels.h"
+#include "data/synthetic/higher_order_terms.h"
 #include "data/synthetic/planted_model.h"
 
 namespace spotps::data {
@@ -31,6 +33,10 @@ constexpr std::pair<Field, Field> kInteractingFields[] = {{kSegment, kAdvertiser
                                                           {kRegion, kIndustry},
                                                           {kDevice, kPublisher},
                                                           {kSite, kAdvertiser}};
+
+// Their keys are frequent enough for terms of three fields to be learned.
+constexpr std::array kHigherOrderFields = {kCountry,  kTopic,    kAdFormat,  kSegment,   kPosition,
+                                           kIndustry, kPlatform, kPublisher, kAdvertiser};
 
 constexpr double kHoursPerDay = 24;
 constexpr double kTrainingHours = 23;
@@ -95,10 +101,17 @@ class AdLogGenerator final : public RowGenerator {
     draw_ad(hour);
     values_[kTimeOfDay] = static_cast<uint32_t>(hour / 4) % 6;
     const double phase = hour / kHoursPerDay + convert_to_uniform(model_seed_);
-    return {
+    LogitTerms terms = {
         .linear = sum_drifting_weights(hour),
         .pairwise = sum_interactions(),
         .offset = 0.3 * std::sin(2 * std::numbers::pi * phase) + is_farm_row * kFarmLogitOffset};
+    if (spec_.higher_order()) {
+      std::array<uint64_t, kHigherOrderFields.size()> keys;
+      std::ranges::transform(kHigherOrderFields, keys.begin(),
+                             [this](Field field) { return get_key(field); });
+      terms.offset += sum_higher_order_terms(model_seed_, keys);
+    }
+    return terms;
   }
 
  private:

@@ -6,6 +6,7 @@
 
 #include "data/feature_keys.h"
 #include "data/synthetic/click_kernels.h"
+#include "data/synthetic/higher_order_terms.h"
 #include "data/synthetic/planted_model.h"
 
 namespace spotps::data {
@@ -71,6 +72,10 @@ class ClickGenerator final : public RowGenerator {
     builder.add_keys(keys);
     terms.linear += sum_weights(model_seed_, keys);
     if (spec_.pairwise()) terms.pairwise = sum_pairwise_terms(model_seed_, keys);
+    if (spec_.higher_order()) {
+      terms.offset =
+          sum_higher_order_terms(model_seed_, std::span(keys_).first(kCriteoIntegerCount));
+    }
     return terms;
   }
 

@@ -33,6 +33,8 @@ constexpr SyntheticParameter kParameters[] = {
     {"click_rate", Spec::kClickRateFieldNumber, 0.25, 0.001, 0.999, "Mean label"},
     {"pairwise", Spec::kPairwiseFieldNumber, 0, 0, 1,
      "Half of the logit's variance comes from rank-4 pairwise terms"},
+    {"higher_order", Spec::kHigherOrderFieldNumber, 0, 0, 1,
+     "Adds products and decision trees of three fields to the logit"},
     {"scale", Spec::kCardinalityScaleFieldNumber, 1, 0.001, 250,
      "Multiplies the cardinality of the 8 largest fields"},
     {"max_cardinality", Spec::kMaxCardinalityFieldNumber, 1e9, 1, 1e9,
@@ -107,6 +109,10 @@ Status check_generator_parameters(const Spec& spec) {
   if (spec.ad_log() + spec.interactions() + spec.ratings() > 1) {
     return {ErrorCode::kInvalidArgument,
             "synthetic parameters ad_log, interactions and ratings exclude each other"};
+  }
+  if (spec.higher_order() && (spec.interactions() || spec.ratings())) {
+    return {ErrorCode::kInvalidArgument,
+            "synthetic parameter higher_order excludes interactions and ratings"};
   }
   if (!spec.ad_log() && (spec.day_index() > 0 || spec.click_farm())) {
     return {ErrorCode::kInvalidArgument, "synthetic parameters day and click_farm require ad_log"};

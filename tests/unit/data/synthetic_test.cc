@@ -2,6 +2,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "data/synthetic/higher_order_terms.h"
 #include "data/synthetic/text_export.h"
 #include "unit/data/input_fixture.h"
 
@@ -58,6 +59,7 @@ TEST_F(SyntheticTest, ExportedTextParsesToTheSameRows) {
       {"real_values,uneven_lengths,soft_labels", pb::FORMAT_DETECT},
       {"ad_log,day=3,click_farm", pb::FORMAT_DETECT},
       {"interactions", pb::FORMAT_DETECT},
+      {"higher_order", pb::FORMAT_CRITEO},
       {"ratings", pb::FORMAT_DETECT}};
   int case_index = 0;
   for (const auto& [parameters, format] : test_cases) {
@@ -145,7 +147,36 @@ TEST_F(SyntheticTest, InteractionsAreCalibrated) {
   EXPECT_NEAR(compute_deviation(rows, get_logit), std::hypot(0.7, 1.4), 0.1);
 }
 
+TEST_F(SyntheticTest, HigherOrderTermsChangeOnlyTheLabels) {
+  for (const std::string parameters : {"rows=20000,soft_labels", "rows=20000,soft_labels,ad_log"}) {
+    SCOPED_TRACE(parameters);
+    const std::vector<Row> plain_rows = generate_rows(parameters);
+    std::vector<Row> rows = generate_rows(parameters + ",higher_order");
+    EXPECT_NEAR(compute_mean(rows, std::mem_fn(&Row::label)), 0.25, 0.02);
+    const auto get_logit = [](const Row& row) { return std::log(row.label / (1 - row.label)); };
+    for (size_t index = 0; index < rows.size(); ++index) {
+      ASSERT_EQ(rows[index].keys, plain_rows[index].keys);
+      rows[index].label = get_logit(rows[index]) - get_logit(plain_rows[index]);
+    }
+    EXPECT_NEAR(compute_deviation(rows, std::mem_fn(&Row::label)), 1.5, 0.4);
+  }
+}
+
+TEST(HigherOrderTermsTest, AreNoSumOfPairwiseTerms) {
+  // The third difference of any sum of terms with two keys is 0.
+  std::vector<uint64_t> keys(3);
+  double third_difference = 0;
+  for (unsigned corner = 0; corner < 8; ++corner) {
+    for (size_t index = 0; index < keys.size(); ++index)
+      keys[index] = 10 * index + (corner >> index & 1);
+    third_difference += (std::popcount(corner) % 2 == 0 ? 1 : -1) * sum_higher_order_terms(1, keys);
+  }
+  EXPECT_GT(std::abs(third_difference), 0.1);
+}
+
 TEST_F(SyntheticTest, NamesAnInvalidParameter) {
+  EXPECT_THAT(get_location_error("synthetic:higher_order,ratings"),
+              HasSubstr("higher_order excludes"));
   EXPECT_THAT(get_location_error("synthetic:ad_log,ratings"), HasSubstr("exclude each other"));
   EXPECT_THAT(get_location_error("synthetic:day=1"), HasSubstr("require ad_log"));
   EXPECT_THAT(get_location_error("synthetic:row=5"),
