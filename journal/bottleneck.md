@@ -15,6 +15,4 @@ then the ramp, then servers and commits, and the staleness bound only after thos
 and a saturated network look alike to a worker; separating them needs the servers' service times. The
 thresholds are judgement, checked only against the faults of `tests/cluster/deployment/test_bottleneck.py`.
 
-**Rates.** A fixed window of four seconds holds no commit in 60% of refreshes when units take ten. A
-window now starts and ends at a commit and covers at least two units per worker. The time left uses
-the last quarter of the elapsed time, up to a minute, which excludes the ramp.
+**Rates** and `useful_worker_count` are in [four figures of the status](status-figures.md).
