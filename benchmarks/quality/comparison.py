@@ -72,6 +72,23 @@ def write_scenario(worker_count: int, path: Path) -> None:
     path.write_text("\n".join(lines) + "\n")
 
 
+def train_model(binary: Path, model: str, worker_count: int, output_directory: Path,
+                *arguments: object) -> Any:
+    """Trains under revocations, and returns the job's report."""
+    scenario_path = output_directory.with_suffix(".toml")
+    write_scenario(worker_count, scenario_path)
+    run_command(sys.executable, "-m", "spotps.faults", scenario_path, "--",
+                binary, "train", "--model", model, "--workers", worker_count,
+                "--servers", max(worker_count // 100, 3), "--output", output_directory,
+                *arguments, is_quiet=True)
+    return json.loads((output_directory / "report.json").read_text())
+
+
+def compute_log_loss(predictions: Floats, labels: Floats) -> float:
+    probabilities = np.clip(predictions, 1e-7, 1 - 1e-7)
+    return -float(np.mean(labels * np.log(probabilities) + (1 - labels) * np.log1p(-probabilities)))
+
+
 class Comparison:
     """A case with its inputs and references."""
 
@@ -111,21 +128,7 @@ class Comparison:
     def compute_loss(self, predictions: Floats) -> float:
         if self.case.model == "mf":
             return float(np.sqrt(np.mean((predictions - self.labels) ** 2)))
-        labels = np.maximum(self.labels, 0)
-        probabilities = np.clip(predictions, 1e-7, 1 - 1e-7)
-        return -float(np.mean(labels * np.log(probabilities)
-                              + (1 - labels) * np.log1p(-probabilities)))
-
-    def train_model(self, binary: Path, worker_count: int, output_directory: Path,
-                    *arguments: object) -> Any:
-        """Returns the job's report."""
-        scenario_path = output_directory.with_suffix(".toml")
-        write_scenario(worker_count, scenario_path)
-        run_command(sys.executable, "-m", "spotps.faults", scenario_path, "--",
-                    binary, "train", "--model", self.case.model, "--workers", worker_count,
-                    "--servers", max(worker_count // 100, 3), "--output", output_directory,
-                    *arguments, is_quiet=True)
-        return json.loads((output_directory / "report.json").read_text())
+        return compute_log_loss(predictions, np.maximum(self.labels, 0))
 
     def train_and_predict(self, binary: Path, worker_count: int,
                           train_options: list[str]) -> tuple[Floats, Any, Any]:
@@ -133,11 +136,11 @@ class Comparison:
         arguments = ["--data", self.inputs.training, *train_options]
         with tempfile.TemporaryDirectory(dir=self.directory) as run_directory:
             if self.inputs.initial:
-                self.train_model(binary, 8, Path(run_directory, "initial"),
-                                 "--data", self.inputs.initial)
+                train_model(binary, self.case.model, 8, Path(run_directory, "initial"),
+                            "--data", self.inputs.initial)
                 arguments += ["--init-model", f"{run_directory}/initial/model"]
-            report = self.train_model(binary, worker_count, Path(run_directory, "output"),
-                                      *arguments)
+            report = train_model(binary, self.case.model, worker_count,
+                                 Path(run_directory, "output"), *arguments)
             output = run_command(binary, "predict", "--data", self.inputs.held_out,
                                  "--model", f"{run_directory}/output/model", is_quiet=True)
             manifest = json.loads(Path(run_directory, "output/model/model.json").read_text())
