@@ -28,7 +28,8 @@ A lookup runs in NumPy, so `torch.jit.trace` and `make_fx` stored its rows as co
 
 ## Units of small inputs
 
-A custom job had at least 250 clocks, so 400 rows gave units of one row, which `BatchNorm` refuses. A default unit now averages at least 32 rows, which changes jobs below 8,000 rows.
+A custom job had at least 250 clocks, so 400 rows gave units of one row, which `BatchNorm` refuses. If a table takes gradients, a default unit now averages at least 32 rows, which changes jobs below 8,000 rows
+for each partition. Applied to all custom jobs, it enlarged the units of a counting job with 128 partitions, which then missed its reassignment deadline.
 
 ## Measurements
 

@@ -124,10 +124,12 @@ void divide_input(const JobOptions& options, pb::Workload& workload, pb::JobSpec
     spec.set_partition_count(
         std::max({useful_count, std::round(clock_row_count / max_row_count), 1.0}));
   }
+  const double min_batch_row_count =
+      std::ranges::any_of(spec.tables(), takes_gradients) ? kMinBatchRowCount : 1;
   const double unit_row_count = options.unit_size
                                     ? *options.unit_size
                                     : std::max(clock_row_count / spec.partition_count(),
-                                               std::min(kMinBatchRowCount, max_row_count));
+                                               std::min(min_batch_row_count, max_row_count));
   spec.set_clock_count(
       std::max(std::llround(row_count / unit_row_count / spec.partition_count()), 1LL));
 }
@@ -217,10 +219,10 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
                        pb::Workload& workload, pb::JobSpec& spec) {
   if (!options.input.locations.empty()) {
     RETURN_IF_ERROR(add_manifest(options, scratch_directory, workload));
-    plan_clocks(options, workload, spec);
   }
   RETURN_IF_ERROR(add_tables(options, workload, spec));
   if (workload.has_manifest()) {
+    plan_clocks(options, workload, spec);
     RETURN_IF_ERROR(choose_order(options, scratch_directory, spec, workload));
     RETURN_IF_ERROR(fit_long_rows(options, workload, spec));
     plan_admission(workload.layout().epoch_count(), spec);
