@@ -280,7 +280,8 @@ Status parse_table_header(const TextPrefix& prefix, pb::LabelType label_type,
 Status check_is_not_other_format(const TextPrefix& prefix, const pb::InputSchema& schema) {
   const NameList cells = split_current_row(prefix, schema);
   if (schema.format() != pb::FORMAT_CSV || schema.feature_columns().empty() ||
-      !schema.headerless_columns().empty() || names_known_columns(cells, schema)) {
+      schema.is_declared() || !schema.headerless_columns().empty() ||
+      names_known_columns(cells, schema)) {
     return {};
   }
   const Result<pb::InputFormat> format = detect_format(prefix, cells, {});
