@@ -1,11 +1,10 @@
 # Nothing commits while all servers are killed more often than they can replay their WAL
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** `large_updates` of `tools/check-history`
-- **Test:** `tests/cluster/servers/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate` (expected to fail)
-- **Known issue:** If all servers keep being killed before they have replayed their WAL, nothing commits until the kills end. A restart with a large WAL takes about 1.4 times as long as in 0.3.0; a lower `--checkpoint-interval-ms` shortens the WAL.
+- **Test:** `tests/cluster/servers/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate`
 
 The scenario kills all four servers every 4.1 s. At 6a26d0f6, three concurrent clusters on 5 cores of an overloaded machine all missed its limit of 10 s:
 after the resume, the clock stood still for as long as the kills lasted, up to 105 s. Alone on 9 shared cores, two bounds passed and one stalled for 10.1 s,
@@ -35,5 +34,8 @@ all 48 shards on two servers at some time in the first 53 s, which doubles the w
 
 **Failed attempt:** the replay syncs a segment again for each chunk. Without any such sync it took 2.7 and 2.3 s, against 2.2 and 1.7 s.
 
-**Left to try:** checkpoints during the replay, with the release of the segments that they cover; reading a few chunks ahead. Kills that are more frequent than
-the loading of the checkpoints would still stop a job.
+**Fix:** the replay writes checkpoints and releases the segments that they cover, once those are twice the size of the rows and at least half a segment. It waits for them only
+if twice as much has been replayed. The threshold then grows fourfold, so an uninterrupted replay has few such rounds. A recovering replica applies no batch beyond the last one
+that a WAL entry has confirmed, so that a restored log cannot enter a checkpoint before the conflict is found.
+
+**Cost:** up to three more rounds of checkpoints in the replay of a full WAL. Kills that are more frequent than the loading of the checkpoints, twice their size in WAL and one such round still stop a job.

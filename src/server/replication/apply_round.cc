@@ -21,11 +21,11 @@ bool can_apply_batch(const LogEntry& batch, const StagedUpdates& staged,
 }
 
 ApplyRound::ApplyRound(const RetainedLog& log, const StagedUpdates& staged,
-                       protocol::LogIndex applied_index, std::span<const protocol::ShardId> shards,
-                       uint64_t quantum_bytes)
+                       protocol::LogIndex applied_index, protocol::LogIndex max_index,
+                       std::span<const protocol::ShardId> shards, uint64_t quantum_bytes)
     : start_window_number_(log.get_entry(applied_index).window_number),
       end_position_(log.get_entry(applied_index).position) {
-  while (shard_bytes_ < quantum_bytes && end_position_.index < log.get_last_index()) {
+  while (shard_bytes_ < quantum_bytes && end_position_.index < max_index) {
     const LogEntry& entry = log.get_entry(end_position_.index + 1);
     if (!can_apply_batch(entry, staged, shards)) break;
     end_position_ = entry.position;

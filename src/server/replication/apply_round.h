@@ -19,10 +19,11 @@ bool can_apply_batch(const LogEntry& batch, const StagedUpdates& staged,
 // replicas that are at the same log index, and each of them then applies it on a compute thread.
 class ApplyRound final : public SweepTask {
  public:
-  // Takes the batches after applied_index that all of shards can apply, until they have about
-  // quantum_bytes of slices for each shard.
+  // Takes the batches after applied_index, up to max_index, that all of shards can apply, until
+  // they have about quantum_bytes of slices for each shard.
   ApplyRound(const RetainedLog& log, const StagedUpdates& staged, protocol::LogIndex applied_index,
-             std::span<const protocol::ShardId> shards, uint64_t quantum_bytes);
+             protocol::LogIndex max_index, std::span<const protocol::ShardId> shards,
+             uint64_t quantum_bytes);
 
   protocol::LogPosition get_end_position() const { return end_position_; }
   // Returns the mean size of its slices for one shard.

@@ -226,14 +226,20 @@ void ReplicaSet::apply_batches() {
   on_progress_();
 }
 
+protocol::LogIndex ReplicaSet::get_max_applied_index(const Replica& replica) const {
+  return replica.is_recovering() ? verified_index_ : log_.get_last_index();
+}
+
 bool ReplicaSet::start_rounds() {
   // Without faults there is one group.
-  std::map<protocol::LogIndex, std::vector<Replica*>> groups;
+  std::map<std::pair<protocol::LogIndex, protocol::LogIndex>, std::vector<Replica*>> groups;
   for (const auto& [shard, replica] : replicas_) {
-    if (replica->has_next_batch()) groups[replica->get_applied_index()].push_back(replica.get());
+    const std::pair indexes(replica->get_applied_index(), get_max_applied_index(*replica));
+    if (replica->has_next_batch() && indexes.first < indexes.second)
+      groups[indexes].push_back(replica.get());
   }
   const uint64_t previous_deferred_bytes = deferred_bytes_;
-  for (auto& [applied_index, group] : groups) {
+  for (auto& [indexes, group] : groups) {
     const std::vector<protocol::ShardId> shards = remove_stalled_replicas(group);
     if (!group.empty()) start_round(group, shards);
   }
@@ -259,7 +265,8 @@ std::vector<protocol::ShardId> ReplicaSet::remove_stalled_replicas(
 void ReplicaSet::start_round(const std::vector<Replica*>& group,
                              std::span<const protocol::ShardId> shards) {
   const protocol::LogIndex applied_index = group.front()->get_applied_index();
-  const auto round = std::make_shared<ApplyRound>(log_, staged_, applied_index, shards,
+  const auto round = std::make_shared<ApplyRound>(log_, staged_, applied_index,
+                                                  get_max_applied_index(*group.front()), shards,
                                                   context_.get_options().apply_quantum_bytes);
   deferred_bytes_ += round->get_shard_bytes();
   if (round->has_commits()) queued_bytes_ += round->get_shard_bytes() * group.size();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <memory>
@@ -69,6 +70,12 @@ class ReplicaSet {
   // See WriteAheadLog::get_recovered_index.
   void set_recovered_index(protocol::LogIndex index) { recovered_index_ = index; }
 
+  // The WAL has shown that its log is this one up to index. Recovering replicas apply no further,
+  // so that a checkpoint of theirs never depends on a log that a later entry contradicts.
+  void record_verified_index(protocol::LogIndex index) {
+    verified_index_ = std::max(verified_index_, index);
+  }
+
   // True while the compute threads have enough work. Its end is followed by on_progress.
   bool has_sweep_backlog() const;
 
@@ -99,6 +106,7 @@ class ReplicaSet {
   void prune_stages(protocol::AttemptId attempt_id,
                     std::optional<protocol::ShardId> required_shard = {});
   void prune_all_stages(std::optional<protocol::ShardId> required_shard = {});
+  protocol::LogIndex get_max_applied_index(const Replica& replica) const;
   // Returns false if no replica can advance.
   bool start_rounds();
   // Removes the replicas that lack a slice of their next batch, and returns the others' shards.
@@ -118,6 +126,7 @@ class ReplicaSet {
   std::shared_ptr<const std::vector<protocol::ShardId>> current_shards_;
   StagedUpdates staged_;
   protocol::LogIndex recovered_index_ = 0;
+  protocol::LogIndex verified_index_ = 0;
   bool has_blocked_replica_ = false;
   uint64_t deferred_bytes_ = 0;  // Queued on a replica since start_sweeps.
   uint64_t queued_bytes_ = 0;    // On all replicas.

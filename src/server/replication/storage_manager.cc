@@ -88,11 +88,40 @@ void StorageManager::advance_recovery() {
     replicas_.apply_batches();
     replicas_.start_sweeps();
   }
+  is_replay_waiting_ = !wal_.is_recovered() && save_replay_progress();
   continue_replay();
+}
+
+// Checkpoints are due once they release twice their size. That threshold grows with each round, so
+// an uninterrupted replay has few. As in a running job, twice the threshold stops the intake.
+bool StorageManager::save_replay_progress() {
+  SegmentSet segments;
+  uint64_t row_bytes = 0;
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    replica->collect_applied_segments(segments);
+    row_bytes += replica->get_executor()->get_sizes().packed_bytes;
+  }
+  SegmentSet staged_segments;
+  replicas_.get_staged_updates().collect_segments(staged_segments);
+  for (const SegmentNumber segment : staged_segments) segments.erase(segment);
+  const uint64_t replayed_bytes = wal_.count_closed_bytes(segments);
+  const uint64_t due_bytes = std::max(min_replay_bytes_, 2 * row_bytes);
+  if (!is_saving_replay_) {
+    if (replayed_bytes < due_bytes) return false;
+    for (const auto& [shard, replica] : replicas_.get_replicas()) replay_due_shards_.insert(shard);
+  }
+  start_due_checkpoints();
+  is_saving_replay_ = !checkpoint_writes_.empty();
+  if (is_saving_replay_) return replayed_bytes >= 2 * due_bytes;
+  replay_due_shards_.clear();
+  min_replay_bytes_ = 4 * due_bytes;
+  release_wal_segments();
+  return false;
 }
 
 void StorageManager::continue_replay() {
   if (!is_replaying_ || wal_.is_recovered() || replicas_.has_sweep_backlog()) return;
+  if (is_replay_waiting_) return;
   wal_.recover_chunk(std::bind_front(&StorageManager::recover_entry, this),
                      [this] { start_operations(); });
 }
@@ -104,6 +133,7 @@ bool StorageManager::is_recovering(protocol::ShardId shard) const {
 
 void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment) {
   if (!verify_position(entry.position)) return;
+  replicas_.record_verified_index(entry.position.index);
   Result<std::vector<protocol::Slice>> slices = protocol::decode_slices(entry.payload);
   if (!slices.ok()) {
     context_.stop_with_error(make_error(ErrorCode::kDataLoss, "WAL segment {} in {}: {}", segment,
@@ -352,7 +382,8 @@ void StorageManager::start_due_checkpoints() {
 
 bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   const uint64_t batch_count = replica.get_applied_index() - replica.get_checkpoint_index();
-  if (batch_count == 0 || replica.is_recovering()) return false;
+  if (batch_count == 0) return false;
+  if (replica.is_recovering()) return replay_due_shards_.contains(replica.get_shard());
   if (replica.get_applied_index() < replica.get_min_checkpoint_index()) return false;
   if (replica.is_awaiting_sync() && !replica.has_durable_join()) return true;
   // After the seal nothing grows, and the export needs the disk.
@@ -407,6 +438,7 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   busy_shards_.insert(shard);
   stored_shards_.insert(shard);
   wal_due_shards_.erase(shard);
+  replay_due_shards_.erase(shard);
   checkpoint_times_[shard] = context_.now();
   CheckpointWrite& write = checkpoint_writes_[shard];
   write.progress_time = context_.now();

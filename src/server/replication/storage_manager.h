@@ -25,7 +25,8 @@ class StorageManager {
   WriteAheadLog& get_wal() { return wal_; }
   StageAdmission& get_admission() { return admission_; }
 
-  // Loads the checkpoints, and then applies the WAL as it reads it.
+  // Loads the checkpoints, and then applies the WAL as it reads it. Checkpoints on the way save its
+  // progress.
   void start_recovery();
   // Call it whenever the replicas' sweep backlog may have ended.
   void continue_replay();
@@ -63,6 +64,8 @@ class StorageManager {
 
   void open_files();
   void advance_recovery();
+  // Returns whether the replay must wait for checkpoints.
+  bool save_replay_progress();
   void recover_entry(const WalEntry& entry, SegmentNumber segment);
   bool is_recovering(protocol::ShardId shard) const;
   // True if the shard has synced replicas on two machines, whose servers have been running since
@@ -103,6 +106,11 @@ class StorageManager {
 
   bool is_replaying_ = false;  // Set once all checkpoints are loaded.
   bool retains_heap_ = false;
+  // The replayed WAL that is worth checkpoints, and the replicas that have yet to start theirs.
+  uint64_t min_replay_bytes_ = context_.get_options().wal_segment_bytes / 2;
+  std::set<protocol::ShardId> replay_due_shards_;
+  bool is_saving_replay_ = false;
+  bool is_replay_waiting_ = false;  // For those checkpoints.
   bool are_checkpoints_listed_ = false;
   std::set<protocol::ShardId> unloaded_shards_;  // Their checkpoints are still to be read.
   std::set<protocol::ShardId> busy_shards_;      // Each has one operation on its files in progress.
