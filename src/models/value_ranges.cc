@@ -4,21 +4,21 @@ namespace spotps::models {
 
 ValueRanges::ValueRanges(const pb::ValueRanges& ranges) {
   if (const float limit = ranges.unlisted_limit(); limit > 0) unlisted_range_ = {-limit, limit};
-  keeps_ones_ = unlisted_range_.clamp_value(1) == 1;
-  for (const pb::ValueRange& listed : ranges.listed()) {
-    const ValueRange range = {listed.min_value(), listed.max_value(), listed.magnitude()};
-    listed_ranges_[listed.key()] = range;
-    keeps_ones_ &= range.clamp_value(1) == 1;
+  common_range_ = unlisted_range_;
+  for (const pb::ValueRange& range : ranges.listed()) {
+    listed_ranges_[range.key()] = {range.min_value(), range.max_value(), range.magnitude()};
+    common_range_ = {std::max(common_range_.min_value, range.min_value()),
+                     std::min(common_range_.max_value, range.max_value())};
   }
 }
 
 data::ExampleBatch ValueRanges::clamp_batch(data::ExampleBatch batch,
                                             std::vector<float>& buffer) const {
-  if (batch.values.empty() && keeps_ones_) return batch;
+  if (batch.values.empty() && keeps_ones()) return batch;
   buffer.resize(batch.keys.size());
   for (size_t offset = 0; offset < buffer.size(); ++offset) {
     buffer[offset] =
-        find_range(batch.keys[offset]).clamp_value(batch.values.empty() ? 1 : batch.values[offset]);
+        clamp_value(batch.keys[offset], batch.values.empty() ? 1 : batch.values[offset]);
   }
   batch.values = buffer;
   return batch;

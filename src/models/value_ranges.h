@@ -18,6 +18,7 @@ struct ValueRange {
   float magnitude = 0;  // As in pb::ValueRange; 0 for a key that is not listed.
 
   float clamp_value(float value) const { return std::min(std::max(value, min_value), max_value); }
+  bool contains(float value) const { return value >= min_value && value <= max_value; }
 };
 
 // The ranges to which training and every scorer clamp feature values. Immutable.
@@ -30,8 +31,12 @@ class ValueRanges {
     return entry == listed_ranges_.end() ? unlisted_range_ : entry->second;
   }
 
+  float clamp_value(uint64_t key, float value) const {
+    return common_range_.contains(value) ? value : find_range(key).clamp_value(value);
+  }
+
   // Whether a batch whose values are all 1 may omit them.
-  bool keeps_ones() const { return keeps_ones_; }
+  bool keeps_ones() const { return common_range_.contains(1); }
 
   // Returns batch with clamped values, which may be stored in buffer.
   data::ExampleBatch clamp_batch(data::ExampleBatch batch, std::vector<float>& buffer) const;
@@ -39,7 +44,7 @@ class ValueRanges {
  private:
   absl::flat_hash_map<uint64_t, ValueRange> listed_ranges_;
   ValueRange unlisted_range_;
-  bool keeps_ones_ = true;
+  ValueRange common_range_;  // The intersection of all ranges, which may be empty.
 };
 
 }  // namespace spotps::models

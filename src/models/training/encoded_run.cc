@@ -111,7 +111,7 @@ Status RunCollector::finish_examples(EncodedRun& run) {
   for (size_t index = 0; index < run.singletons.values.size(); ++index) {
     const uint64_t key = protocol::restore_key(indexer_.get_lists()[kSingletonList].hashes[index]);
     float& value = run.singletons.values[index];
-    value = value_ranges_.find_range(key).clamp_value(value) / training_.value_scale();
+    value = value_ranges_.clamp_value(key, value) / training_.value_scale();
   }
   return {};
 }
