@@ -89,8 +89,8 @@ void plan_value_ranges(const JobOptions& options, const SampledRows& sample, pb:
 
 pb::WeightLimits limit_input_weights(const JobOptions& options, const pb::Workload& workload,
                                      SampledRows& sample) {
-  const pb::WeightLimits limits = plan_weight_limits(
-      sample, workload.manifest().estimated_row_count(), options.optimizer != "sgd");
+  pb::WeightLimits limits = plan_weight_limits(sample, workload.manifest().estimated_row_count(),
+                                               options.optimizer != "sgd");
   models::UnitExamples& examples = sample.examples;
   size_t limited_count = 0;
   for (size_t row = 0; row < sample.input_row_count && !examples.weights.empty(); ++row) {
