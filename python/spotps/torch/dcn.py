@@ -86,4 +86,6 @@ def load_network(model: Model | str | os.PathLike[str]) -> DcnNetwork:
 
     model may be a location. Raises ValueError for another type of model.
     """
-    return DcnNetwork(model if isinstance(model, Model) else Model(model)).eval()
+    network = DcnNetwork(model if isinstance(model, Model) else Model(model))
+    network.eval()
+    return network

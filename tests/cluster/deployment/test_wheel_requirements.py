@@ -11,6 +11,7 @@ import pytest
 
 import spotps
 from harness import FIXTURE_DIRECTORY, REPOSITORY_DIRECTORY, SPOTPS_BINARY
+from planted_clicks import FinishedJob
 
 GCC_11_VERSION = 29  # Of GLIBCXX_3.4.x.
 MODEL_DIRECTORY = FIXTURE_DIRECTORY / "models-v1" / "criteo-lr" / "model"
@@ -43,6 +44,16 @@ def test_module_needs_no_newer_libstdcxx_than_that_of_gcc_11(tmp_path):
     for path in package_directory.rglob("*.so*"):
         assert get_libstdcxx_version(path) <= GCC_11_VERSION, path
     check_prediction(PYTHONPATH=str(tmp_path))
+
+    job = FinishedJob(tmp_path / "out", "--model", "dcn", "--hidden-units", 8,
+                      "--data", "synthetic:rows=500")
+    mappings = subprocess.check_output(
+        [sys.executable, "-c", "import spotps; "
+         f"spotps.Predictor({str(job.model_directory)!r}).predict([{{}}]); "
+         "print(open('/proc/self/maps').read())"],
+        env={**os.environ, "PYTHONPATH": str(tmp_path)}, text=True)
+    assert set(re.findall(r"\S*libdnnl\S*", mappings)) == {
+        str(package_directory / "libs" / "libdnnl-spotps.so.2")}
 
 
 def test_module_needs_no_dispatch_functions_of_xxhash(tmp_path):

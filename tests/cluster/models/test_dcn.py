@@ -11,6 +11,7 @@ import spotps
 from harness import FIXTURE_DIRECTORY, read_export, run_spotps
 from model_files import load_records
 from paced_job import FULL_SPEED, WORKER_COUNT, PacedJob
+from parquet_files import write_parquet_files
 from planted_clicks import FinishedJob, compute_log_loss, compute_sigmoid, write_csv
 
 SMALL_NETWORK = ["--model", "dcn", "--embedding-dimension", 8, "--cross-layers", 2,
@@ -142,6 +143,18 @@ def test_predictions_are_for_unsampled_traffic(tmp_path):
     predictions = job.predict_rows(clicks.held_out_path)
     assert predictions.mean() == pytest.approx(clicks.held_out["label"].mean(), rel=0.05)
     assert compute_log_loss(predictions, clicks.held_out["label"]) < 1.03 * clicks.best_loss
+
+
+def test_parquet_columns_have_the_fields_of_csv_in_any_order(tmp_path):
+    clicks = Clicks(tmp_path)
+    columns = {name: np.asarray(values).tolist()
+               for name, values in draw_rows(20_000, 1)[0].items()}
+    columns["tags"] = [tags.split("|") for tags in columns["tags"]]
+    write_parquet_files((tmp_path / "train.parquet", dict(reversed(columns.items())), {}))
+    job = FinishedJob(tmp_path / "out", *SMALL_NETWORK, "--data", tmp_path / "train.parquet",
+                      "--real-columns", "price", "--list-columns", "tags", "--list-separator", "|")
+    assert compute_log_loss(job.predict_rows(clicks.held_out_path),
+                            clicks.held_out["label"]) < 1.02 * clicks.best_loss
 
 
 def list_indexed_features(columns, has_fields):
