@@ -61,6 +61,12 @@ The change in held-out log-loss on generated clicks with four Zipf-distributed f
 | Pareto(1.1) weights, unweighted loss | 100,000 | +0.16% | +0.15% |
 | | 3 x 20,000 | +0.16% | +0.12% |
 
+`benchmarks/quality/run --suite planted --against` gave -0.01% to +0.02% for `lr` on `dense`, `mixed_scales`, `documents`, `embeddings` and `prices`, and -0.00% for `fm` on the first two.
+In 1.5M rows, a weight of 1e9 and a value of 1e12 outside the sample changed the loss by -0.02% with AdaGrad and -0.15% with SGD.
+
+Six million synthetic rows with real values took 22.1, 19.3 and 22.9 CPU-seconds on a busy machine, against 0.4.0's 22.9, 18.5 and 21.2. Since then, a value that every range contains skips its lookup.
+Rows without values are not clamped at all.
+
 ## Size
 
 The residue heuristics and the inheritance of rates were about 360 lines. The ranges, the limits, the third result and the check of the labels are new functions, and together about 280 lines longer than that.
