@@ -69,4 +69,4 @@ Rows without values are not clamped at all.
 
 ## Size
 
-The residue heuristics and the inheritance of rates were about 360 lines. The ranges, the limits, the third result and the check of the labels are new functions, and together about 280 lines longer than that.
+The residue heuristics and the inheritance of rates were about 360 lines. The ranges, the limits, the third result and the check of the labels are new functions, and together about 360 lines longer than what they replace.
