@@ -43,7 +43,6 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kUploadRequest:
     case Message::kLookupRequest:
     case Message::kDrainServerRequest:
-    case Message::kLeaseRequest:
       return is_operator;
     case Message::kRefusal:
       return is_server || is_coordinator;
@@ -56,7 +55,6 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kStatusReply:
     case Message::kJobReply:
     case Message::kHistoryReply:
-    case Message::kLeaseReply:
     case Message::kCoordinatorPing:
       return is_coordinator;
     case Message::BODY_NOT_SET:

@@ -196,7 +196,12 @@ Status upload_copy(const RunOptions& options, const pb::JobSpec& spec,
 
 Status pin_validation_rows(const RunOptions& options, const pb::Workload& workload,
                            pb::JobSpec& spec) {
-  if (!models::get_model(workload.model().kind()).is_predictive()) return {};
+  if (!models::get_model(workload.model().kind()).is_predictive()) {
+    // The workers score these rows, in clocks that only the planning can add.
+    if (options.validation_paths.empty() || workload.has_validation_manifest()) return {};
+    return make_error(kOtherJobUnfinished, "the unfinished job {} has no --validation",
+                      spec.job_id());
+  }
   const pb::ValidationCopy& recorded = spec.submission().validation();
   const bool has_same_locations = recorded.locations_hash() == hash_locations(options, spec);
   if (has_same_locations) {

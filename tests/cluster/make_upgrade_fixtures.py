@@ -89,8 +89,10 @@ def write_input(job_name, arguments):
             initial_arguments[initial_arguments.index("--clocks") + 1] = 20
         train_model(initial_arguments, "initial")
     if job_name in ("text", "lr", "fm", "custom", "ftrl", "gzip", "sealed", "explicit-rate",
-                    "admission"):
+                    "admission", "validation"):
         write_text(directory, has_values=job_name == "lr")
+    if job_name == "validation":
+        shutil.copy(directory / "part-1.svm", upgrade_jobs.HELD_OUT_PATH)
     for path in directory.iterdir():
         if job_name == "gzip":
             path.write_bytes(gzip.compress(path.read_bytes()))

@@ -21,6 +21,7 @@ RELEASES = ("0.1.0", "0.2.0")  # Their jobs are converted. Those of 0.3.0 open a
 INPUT_DIRECTORY = "/proc/self/cwd/input"
 INITIAL_MODEL_DIRECTORY = "/proc/self/cwd/initial"
 VALIDATION_PATH = f"{INPUT_DIRECTORY}/part-1.svm"
+HELD_OUT_PATH = "/proc/self/cwd/held-out.svm"
 TEXT_ROW_COUNT = 12_000
 PARQUET_ROW_COUNT = 100_000
 # A key from LOCAL_KEY_OFFSET on occurs only in the LOCAL_KEY_SPAN rows from its offset's index on.
@@ -76,7 +77,10 @@ def describe_jobs(release):
                        "--clocks", 1, "--init-model", INITIAL_MODEL_DIRECTORY],
     }
     jobs["gzip"] = jobs["text"]
-    if release == "0.3.0":
+    if release == "0.4.0":
+        jobs = {"text": jobs["text"],
+                "validation": ["--model", "lr", *one_pass, "--validation", HELD_OUT_PATH]}
+    elif release == "0.3.0":
         ftrl_tables = [tables[0], "sparse:float32:8:ftrl:l1=1:initial_stddev=0.1"]
         jobs = {"text": jobs["text"], "converted": jobs["text"],
                 "further-column": jobs["text"],
@@ -115,7 +119,7 @@ def encode_command_fingerprint(job_arguments, output_directory):
     texts = ["", f"{INPUT_DIRECTORY}/"] if "--data" in job_arguments else [""]
     texts += [f"{output_directory.resolve()}/",
               f"{INITIAL_MODEL_DIRECTORY}/" if "--init-model" in job_arguments else ""]
-    if "--validation" in job_arguments:
+    if "--validation" in job_arguments and "custom" in job_arguments:
         texts.append(f"{VALIDATION_PATH}/")
     fingerprint = 0
     for text in texts:

@@ -94,7 +94,8 @@ def test_other_output_needs_the_job_id(cluster, arguments, tmp_path):
     assert cluster.get_status()["phase"] == "exported"
 
 
-@pytest.mark.parametrize("options", [["--seed", 2], ["--format", "criteo"]], ids=str)
+@pytest.mark.parametrize("options", [["--seed", 2], ["--format", "criteo"],
+                                     ["--validation", "held-out"]], ids=str)
 def test_job_id_does_not_change_the_settings(cluster, arguments, options):
     cluster.seal_job(*arguments)
     refusal = cluster.run_submitter(*arguments, *options, *cluster.get_job_id_arguments())

@@ -1,6 +1,7 @@
 """Which commands are given the job of an earlier release, and what they need to finish it."""
 
 import gzip
+import json
 import os
 import re
 import shutil
@@ -81,6 +82,23 @@ def test_compressed_file_with_one_other_label_is_refused(extract_job, tmp_path):
     path.write_bytes(gzip.compress(rows.replace(b"\n0 ", b"\n1 ", 1)))
     train = job.start_train()
     assert train.wait_for_exit() == 6 and "the versions of its files" in train.read_log()
+
+
+def test_job_of_0_4_0_ignores_a_new_file_and_its_model_does_not_claim_it(extract_job, tmp_path):
+    job = extract_job("0.4.0", "text")
+    (tmp_path / "input" / "late").write_text("1 99999:1\n")
+    job.start_train().wait_for_success()
+    job.check_model()
+    assert job.start_train().wait_for_exit() == 1
+
+
+def test_job_of_0_4_0_is_judged_on_its_copy_of_the_validation_rows(extract_job, tmp_path):
+    job = extract_job("0.4.0", "validation")
+    (tmp_path / "held-out.svm").write_text("1 1:1\n0 2:1\n")
+    for _ in range(2):
+        job.start_train().wait_for_success()
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert report["validation_example_count"] == 1000
 
 
 def test_other_init_model_is_not_given_the_job(extract_job, start_nodes, tmp_path):
