@@ -43,7 +43,9 @@ def start_servers(start_spotps, group, directory, arguments=()):
 
 
 def start_job(start_spotps, directory, server_arguments=()):
-    """Returns the coordinators and the submitter."""
+    """Returns the coordinators and the submitter. An archive's job had another --output."""
+    job_id_arguments = [f"--job-id={path.name.removeprefix('job-')}"
+                        for path in directory.glob("server-0/job-*")]
     group = CoordinatorGroup(start_spotps, directory)
     group.start(0, 1, 2)
     connection = ["--coordinators", group.address_list]
@@ -51,7 +53,8 @@ def start_job(start_spotps, directory, server_arguments=()):
     start_spotps("worker", *connection)
     return group, start_spotps(
         "submit", *connection, *make_integer_arguments(PARTITION_COUNT, CLOCK_COUNT), "--servers",
-        2, "--shards", 2, "--compute-time-ms", 5, "--output", directory / "out")
+        2, "--shards", 2, "--compute-time-ms", 5, "--output", directory / "out",
+        *job_id_arguments)
 
 
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
