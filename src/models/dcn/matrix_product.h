@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
+
+#include "models/dcn/element.h"
 
 namespace spotps::models::dcn {
 
@@ -28,6 +31,24 @@ class MatrixMultiplier<float> {
  public:
   // product is row-major, without padding.
   void multiply(MatrixView<float> left, MatrixView<float> right, float* product, ProductMode mode);
+};
+
+// Compiles a kernel for each shape, and keeps it.
+template <>
+class MatrixMultiplier<Bfloat16> {
+ public:
+  // Whether oneDNN has such kernels for this processor. They may be slower than those of float32.
+  static bool is_supported();
+
+  MatrixMultiplier();
+  ~MatrixMultiplier();
+
+  void multiply(MatrixView<Bfloat16> left, MatrixView<Bfloat16> right, float* product,
+                ProductMode mode);
+
+ private:
+  class Kernels;
+  std::unique_ptr<Kernels> kernels_;
 };
 
 }  // namespace spotps::models::dcn

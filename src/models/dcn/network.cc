@@ -20,20 +20,24 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void visit_elements(size_t row_count, size_t 
   }
 }
 
+}  // namespace
+
 template <typename Element>
 void convert_values(const float* values, size_t count, Element* elements) {
-  visit_elements(1, count, [=](size_t offset, size_t) { elements[offset] = values[offset]; });
+  visit_elements(1, count,
+                 [=](size_t offset, size_t) { store_value(values[offset], elements[offset]); });
 }
 
-}  // namespace
+template void convert_values(const float*, size_t, Bfloat16*);
 
 size_t choose_batch_size(const Shape& shape) {
   constexpr size_t kMaxBatchSize = 256;
-  constexpr size_t kMinBatchSize = 32;
+  constexpr size_t kMinBatchSize = kBatchSizeMultiple;
   constexpr size_t kMaxValueCount = 1 << 22;
   size_t value_count = 0;
   for (const Layer& layer : shape.layers) value_count += layer.input_count + layer.output_count;
-  return std::clamp(kMaxValueCount / value_count, kMinBatchSize, kMaxBatchSize);
+  return std::clamp(kMaxValueCount / value_count / kBatchSizeMultiple * kBatchSizeMultiple,
+                    kMinBatchSize, kMaxBatchSize);
 }
 
 template <typename Element>
@@ -75,9 +79,10 @@ std::span<const float> Network<Element>::compute_logits(std::span<const Element>
                    [products, biases = get_biases(index + 1), gates = gates_[index / 2].data(),
                     embeddings = layer_inputs_[0].data(), states = layer_inputs_[index].data(),
                     outputs = layer_inputs_[index + 2].data()](size_t offset, size_t column) {
-                     const float gate = products[offset] + biases[column];
-                     gates[offset] = gate;
-                     outputs[offset] = embeddings[offset] * gate + states[offset];
+                     const float gate = products[offset] + load_value(biases[column]);
+                     store_value(gate, gates[offset]);
+                     store_value(load_value(embeddings[offset]) * gate + load_value(states[offset]),
+                                 outputs[offset]);
                    });
   }
   const size_t last_index = shape_.layers.size() - 1;
@@ -86,12 +91,13 @@ std::span<const float> Network<Element>::compute_logits(std::span<const Element>
     visit_elements(row_count_, shape_.layers[index].output_count,
                    [products, biases = get_biases(index),
                     outputs = layer_inputs_[index + 1].data()](size_t offset, size_t column) {
-                     outputs[offset] = std::max(products[offset] + biases[column], 0.0F);
+                     store_value(std::max(products[offset] + load_value(biases[column]), 0.0F),
+                                 outputs[offset]);
                    });
   }
   apply_layer(last_index, parameters.data());
   const std::span logits(products, row_count_);
-  for (float& logit : logits) logit += *get_biases(last_index) + shape_.logit_offset;
+  for (float& logit : logits) logit += load_value(*get_biases(last_index)) + shape_.logit_offset;
   return logits;
 }
 
@@ -102,9 +108,10 @@ void Network<Element>::backpropagate_layer(size_t index, const Element* paramete
   const Layer& layer = shape_.layers[index];
   const MatrixView<Element> gradients = {output_gradients_.data(), row_count_, layer.output_count};
   if (layer.has_bias) {
-    visit_elements(row_count_, layer.output_count,
-                   [sums = parameter_gradients + layer.bias_offset, terms = gradients.values](
-                       size_t offset, size_t column) { sums[column] += terms[offset]; });
+    visit_elements(
+        row_count_, layer.output_count,
+        [sums = parameter_gradients + layer.bias_offset, terms = gradients.values](
+            size_t offset, size_t column) { sums[column] += load_value(terms[offset]); });
   }
   multiplier_.multiply(gradients.transpose(),
                        {layer_inputs_[index].data(), row_count_, layer.input_count},
@@ -135,7 +142,7 @@ void Network<Element>::backpropagate(std::span<const Element> parameters,
     visit_elements(1, layer_inputs_[index].size(),
                    [=, activations = layer_inputs_[index].data()](size_t offset, size_t) {
                      const float gradient = products[offset];
-                     output_gradients[offset] = activations[offset] > 0 ? gradient : 0;
+                     store_value(activations[offset] != 0 ? gradient : 0, output_gradients[offset]);
                    });
   }
   backpropagate_to(shape_.get_first_mlp_index(), states, ProductMode::kAssign);
@@ -145,8 +152,9 @@ void Network<Element>::backpropagate(std::span<const Element> parameters,
     visit_elements(1, input_gradients.size(),
                    [=, embeddings = layer_inputs_[0].data(), gates = gates_[cross_index].data()](
                        size_t offset, size_t) {
-                     output_gradients[offset] = states[offset] * embeddings[offset];
-                     sums[offset] += states[offset] * gates[offset];
+                     store_value(states[offset] * load_value(embeddings[offset]),
+                                 output_gradients[offset]);
+                     sums[offset] += states[offset] * load_value(gates[offset]);
                    });
     backpropagate_to(2 * cross_index + 1, products, ProductMode::kAssign);
     convert_values(products, layer_inputs_[2 * cross_index + 1].size(), output_gradients);
@@ -157,5 +165,6 @@ void Network<Element>::backpropagate(std::span<const Element> parameters,
 }
 
 template class Network<float>;
+template class Network<Bfloat16>;
 
 }  // namespace spotps::models::dcn

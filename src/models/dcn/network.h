@@ -9,6 +9,12 @@
 
 namespace spotps::models::dcn {
 
+// Training pads its batches to a multiple of this, since each row count needs kernels of its own.
+constexpr size_t kBatchSizeMultiple = 64;
+
+template <typename Element>
+void convert_values(const float* values, size_t count, Element* elements);
+
 // Returns how many rows to pass through the network at once, so that they stay in the cache.
 size_t choose_batch_size(const Shape& shape);
 

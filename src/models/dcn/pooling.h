@@ -27,7 +27,7 @@ struct EmbeddingGradients {
   float* of_all_keys;
 };
 
-// embeddings has a row for each key index. Replaces inputs.
+// embeddings has a row for each key index. Replaces inputs, with zeros after the rows.
 void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* embeddings,
                      std::span<float> inputs);
 

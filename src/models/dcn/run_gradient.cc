@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <cmath>
+#include <ctime>
 #include <deque>
 
 #include "base/aligned_buffer.h"
@@ -28,11 +30,13 @@ class BatchGradient {
                       std::span<const Element> parameters, EmbeddingGradients embedding_gradients,
                       std::span<float> parameter_gradients) {
     const FeatureRows rows = run.get_rows(first_row, row_count);
-    inputs_.reset(row_count * shape_.input_width);
+    const size_t padded_row_count =
+        std::is_same_v<Element, float> ? row_count : base::round_up(row_count, kBatchSizeMultiple);
+    inputs_.reset(padded_row_count * shape_.input_width);
     const std::span inputs(inputs_.data(), inputs_.size());
     pool_embeddings(shape_, rows, embeddings, inputs);
     const std::span<const float> logits = network_.compute_logits(parameters, inputs);
-    logit_gradients_.resize(row_count);
+    logit_gradients_.assign(padded_row_count, 0);
     double loss_sum = 0;
     for (size_t row = 0; row < row_count; ++row) {
       const float logit = logits[row];
@@ -67,7 +71,7 @@ class ParallelRunGradient final : public RunGradient {
     while (tasks_.size() < task_count) tasks_.emplace_back(shape_);
     std::ranges::fill(gradients.embeddings, 0.0F);
     std::ranges::fill(gradients.parameters, 0.0F);
-    const std::span<const Element> parameters = model.parameters;
+    const std::span<const Element> parameters = convert_parameters(model.parameters);
     const size_t repeated_value_count = run.repeated_key_count * shape_.embedding_dimension;
 
     std::atomic<size_t> next_row = 0;
@@ -112,12 +116,21 @@ class ParallelRunGradient final : public RunGradient {
     double loss_sum = 0;
   };
 
-  // Gives every thread as many batches, unless they would be too small to outweigh its sums.
+  std::span<const Element> convert_parameters(std::span<const float> values) {
+    if constexpr (std::is_same_v<Element, float>) {
+      return values;
+    } else {
+      parameters_.reset(values.size());
+      convert_values(values.data(), values.size(), parameters_.data());
+      return parameters_;
+    }
+  }
+
+  // Gives every thread about as many rows.
   size_t choose_even_batch_size(size_t row_count, size_t thread_count) const {
-    constexpr size_t kBatchSizeMultiple = 32;
     const size_t max_size = choose_batch_size(shape_);
     const size_t batch_count = base::round_up(row_count / max_size + 1, thread_count);
-    return base::round_up(std::max(row_count / batch_count + 1, max_size / 4), kBatchSizeMultiple);
+    return base::round_up(row_count / batch_count + 1, kBatchSizeMultiple);
   }
 
   static void add_part(std::span<const float> terms, size_t part, size_t part_count,
@@ -129,11 +142,46 @@ class ParallelRunGradient final : public RunGradient {
 
   const Shape& shape_;
   std::deque<Task> tasks_;
+  base::ScratchArray<Element> parameters_;
 };
+
+// Returns the least CPU time of a batch, so that neither compilation nor other processes count.
+template <typename Element>
+std::chrono::nanoseconds measure_batch_time(const Shape& shape) {
+  constexpr size_t kRowCount = 2 * kBatchSizeMultiple;
+  constexpr int kTrialCount = 3;
+  const auto read_cpu_time = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  };
+  Network<Element> network(shape);
+  const std::vector<Element> parameters(shape.parameter_count);
+  const std::vector<float> logit_gradients(kRowCount);
+  std::vector<float> inputs(kRowCount * shape.input_width);
+  std::vector<float> parameter_gradients(shape.parameter_count);
+  auto least_time = std::chrono::nanoseconds::max();
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    const std::chrono::nanoseconds start_time = read_cpu_time();
+    network.compute_logits(parameters, inputs);
+    network.backpropagate(parameters, logit_gradients, parameter_gradients, inputs);
+    least_time = std::min(least_time, read_cpu_time() - start_time);
+  }
+  return least_time;
+}
 
 }  // namespace
 
-std::unique_ptr<RunGradient> make_run_gradient(const Shape& shape) {
+Precision choose_precision(const Shape& shape) {
+  const bool is_bfloat16_faster =
+      MatrixMultiplier<Bfloat16>::is_supported() &&
+      measure_batch_time<Bfloat16>(shape) < measure_batch_time<float>(shape);
+  return is_bfloat16_faster ? Precision::kBfloat16 : Precision::kFloat32;
+}
+
+std::unique_ptr<RunGradient> make_run_gradient(const Shape& shape, Precision precision) {
+  if (precision == Precision::kBfloat16)
+    return std::make_unique<ParallelRunGradient<Bfloat16>>(shape);
   return std::make_unique<ParallelRunGradient<float>>(shape);
 }
 

@@ -26,7 +26,14 @@ class RunGradient {
                                   RunValues<float> gradients, base::Parallelism parallelism) = 0;
 };
 
-// shape must outlive the result. Requires load_onednn.
-std::unique_ptr<RunGradient> make_run_gradient(const Shape& shape);
+// Of the parameters and activations in the matrix products. Sums are always float32.
+enum class Precision { kFloat32, kBfloat16 };
+
+// Times a batch of this shape in each precision that the processor supports, and returns the
+// faster. Requires load_onednn.
+Precision choose_precision(const Shape& shape);
+
+// shape must outlive the result. Requires load_onednn, and a supported precision.
+std::unique_ptr<RunGradient> make_run_gradient(const Shape& shape, Precision precision);
 
 }  // namespace spotps::models::dcn

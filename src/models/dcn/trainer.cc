@@ -1,5 +1,7 @@
 #include "models/dcn/trainer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -25,6 +27,13 @@ Status explain_refused_update(const Status& status) {
                                                       : status;
 }
 
+Precision choose_and_log_precision(const Shape& shape) {
+  const Precision precision = choose_precision(shape);
+  spdlog::info("the matrix products use {}",
+               precision == Precision::kBfloat16 ? "bfloat16" : "float32");
+  return precision;
+}
+
 std::span<float> resize_values(base::ScratchArray<float>& values, size_t count) {
   values.reset(count);
   return {values.data(), count};
@@ -38,7 +47,7 @@ class Trainer final : public UnitTrainer {
         has_admission_(spec.tables(kModelTable).admission_count() > 1),
         shape_(workload.model().dcn()),
         layout_(workload.model().dcn()),
-        gradient_(make_run_gradient(shape_)),
+        gradient_(make_run_gradient(shape_, choose_and_log_precision(shape_))),
         dense_keys_(layout_.get_row_count()),
         dense_rows_(layout_.get_value_count()),
         parameters_(shape_.parameter_count),

@@ -7,6 +7,7 @@
 #include "data/batch_builder.h"
 #include "models/dcn/dense_layout.h"
 #include "models/dcn/feature_mapper.h"
+#include "models/dcn/matrix_product.h"
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/run_gradient.h"
 #include "models/dcn/scorer.h"
@@ -165,7 +166,7 @@ TEST_F(DcnTest, GradientMatchesFiniteDifferences) {
        {make_settings(3, 3, {7, 5}), make_settings(16, 1, {3}), make_settings(2, 0, {9, 1, 4})}) {
     SCOPED_TRACE(settings.ShortDebugString());
     Problem problem(settings, 40);
-    const Gradient gradient(problem, *make_run_gradient(problem.shape), 1);
+    const Gradient gradient(problem, *make_run_gradient(problem.shape, Precision::kFloat32), 1);
     EXPECT_NEAR(gradient.loss_sum, problem.compute_loss_sum(), 1e-4);
     const auto check_values = [&](std::vector<double>& values, const std::vector<float>& actual) {
       for (size_t index = 0; index < values.size(); ++index) {
@@ -181,15 +182,45 @@ TEST_F(DcnTest, GradientMatchesFiniteDifferences) {
 TEST_F(DcnTest, GradientIsTheSameOnAnyThreadCountAndAfterOtherRuns) {
   const pb::DcnSettings settings = make_settings(16, 2, {24, 8});
   const Shape shape(settings);
-  const std::unique_ptr<RunGradient> reused_computer = make_run_gradient(shape);
+  const std::unique_ptr<RunGradient> reused_computer =
+      make_run_gradient(shape, Precision::kFloat32);
   for (const size_t row_count : {3000, 1, 513}) {
     const Problem problem(settings, row_count);
-    const Gradient expected(problem, *make_run_gradient(shape), 1);
+    const Gradient expected(problem, *make_run_gradient(shape, Precision::kFloat32), 1);
     for (const size_t thread_count : {7, 2}) {
       const Gradient actual(problem, *reused_computer, thread_count);
       EXPECT_NEAR(actual.loss_sum, problem.compute_loss_sum(), 1e-2);
       EXPECT_THAT(actual.embeddings, testing::Pointwise(FloatNear(2e-3), expected.embeddings));
       EXPECT_THAT(actual.parameters, testing::Pointwise(FloatNear(2e-3), expected.parameters));
+    }
+  }
+}
+
+double compute_relative_error(std::span<const float> actual, std::span<const float> expected) {
+  double error_sum = 0;
+  double square_sum = 0;
+  for (size_t index = 0; index < actual.size(); ++index) {
+    error_sum += std::pow(actual[index] - expected[index], 2);
+    square_sum += std::pow(expected[index], 2);
+  }
+  return std::sqrt(error_sum / square_sum);
+}
+
+// Rounding also switches some ReLUs, which changes those rows' gradients by much more than 2^-8.
+TEST_F(DcnTest, Bfloat16GradientIsNearThatOfFloat32) {
+  if (!MatrixMultiplier<Bfloat16>::is_supported()) GTEST_SKIP() << "requires AVX-512";
+  for (const pb::DcnSettings& settings :
+       {make_settings(16, 3, {96, 64}), make_settings(3, 1, {33, 7}), make_settings(1, 0, {1})}) {
+    const Shape shape(settings);
+    const std::unique_ptr<RunGradient> computer = make_run_gradient(shape, Precision::kBfloat16);
+    for (const size_t row_count : {1001, 70}) {
+      SCOPED_TRACE(fmt::format("{} rows, {}", row_count, settings.ShortDebugString()));
+      const Problem problem(settings, row_count);
+      const Gradient expected(problem, *make_run_gradient(shape, Precision::kFloat32), 1);
+      const Gradient actual(problem, *computer, 3);
+      EXPECT_NEAR(actual.loss_sum / expected.loss_sum, 1, 0.005);
+      EXPECT_LT(compute_relative_error(actual.embeddings, expected.embeddings), 0.1);
+      EXPECT_LT(compute_relative_error(actual.parameters, expected.parameters), 0.1);
     }
   }
 }
