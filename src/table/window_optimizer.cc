@@ -90,18 +90,20 @@ float update_average(float average, float decay, float sample) {
 }
 
 // A value without momentum, such as a padding vector, does not decay.
-void update_momenta_and_decay(const MatrixView& matrix, float decay) {
+SPOTPS_VECTORIZED [[gnu::flatten]] void update_momenta_and_decay(const MatrixView& matrix,
+                                                                 float decay) {
   const float retained_fraction =
       std::max(1 - decay * std::abs(matrix.descriptor.decay_scale), 0.0F);
   matrix.for_each_index([&](size_t index) {
-    float& momentum = matrix.momenta[index];
-    momentum = update_average(momentum, kMomentumDecay, matrix.gradients[index]);
-    if (std::abs(momentum) < kMinMomentum) momentum = 0;
-    if (momentum != 0) matrix.values[index] *= retained_fraction;
+    const float momentum =
+        update_average(matrix.momenta[index], kMomentumDecay, matrix.gradients[index]);
+    const bool is_negligible = std::abs(momentum) < kMinMomentum;
+    matrix.momenta[index] = is_negligible ? 0 : momentum;
+    matrix.values[index] *= is_negligible ? 1 : retained_fraction;
   });
 }
 
-void take_muon_step(const MatrixView& matrix, float learning_rate) {
+SPOTPS_VECTORIZED void take_muon_step(const MatrixView& matrix, float learning_rate) {
   const std::span<float> directions = matrix.gradients;
   matrix.for_each_index([&](size_t index) {
     directions[index] = update_average(matrix.momenta[index], kMomentumDecay, directions[index]);
