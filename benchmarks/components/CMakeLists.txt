@@ -2,6 +2,9 @@
 add_executable(client_encoding client_encoding.cc)
 target_link_libraries(client_encoding PRIVATE spotps_client)
 
+add_executable(dcn_speed dcn_speed.cc)
+target_link_libraries(dcn_speed PRIVATE spotps_submit)
+
 add_executable(etcd_latency etcd_latency.cc)
 target_link_libraries(etcd_latency PRIVATE spotps_etcd)
 
