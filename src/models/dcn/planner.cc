@@ -23,7 +23,7 @@ constexpr uint32_t kMaxModuloFieldCount = 65;
 constexpr uint32_t kMaxDenseBlockSide = 64;
 
 constexpr float kEmbeddingLearningRate = 0.1F;
-constexpr float kEmbeddingStddev = 0.01F;
+constexpr float kEmbeddingStddev = 0.1F;
 constexpr float kInitialAccumulator = 0.003F;
 constexpr float kDenseWeightDecay = 5;
 
