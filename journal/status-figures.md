@@ -38,7 +38,7 @@ It was the busy workers over 0.8, which says nothing once all are busy. It is no
 | 20M rows, units of 1 s, at most 422 in flight | 24: 24.0, **180 to 400**, by the load of the machine; not checked with such a fleet |
 
 The last row is the servers' term. It extrapolates from a utilization of a few percent, which includes fixed costs, and cores that other programs take count as missing.
-So it errs low, and rises as the fleet grows. The capacity of the store, the network and the disks is unknown until it is reached. The advice on workers now follows
+So it erred low, and rose with the fleet: an [independent check](coordinator-disk-check.md#status) read 84, 325 and 1,855 with 1, 4 and 32 workers. The term now applies from a utilization of 10%. The capacity of the store, the network and the disks is unknown until it is reached. The advice on workers now follows
 from this number, so the two cannot disagree.
 
 ## Push latency

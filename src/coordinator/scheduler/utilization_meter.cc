@@ -12,6 +12,8 @@ namespace {
 
 constexpr double kTimeConstantSeconds = 2;
 constexpr double kTargetUtilization = 0.8;
+// An idle server uses about 1% of a core, so a lower utilization is not proportional to the work.
+constexpr double kMinServerUtilization = 0.1;
 constexpr base::Duration kEstimateInterval = std::chrono::seconds(1);
 constexpr size_t kEstimateCount = 9;
 
@@ -132,7 +134,7 @@ double UtilizationMeter::estimate_supported_worker_count(const Conditions& condi
                                                                : constraint != Constraint::kRamp;
   if (is_saturated && needed_count <= worker_count) return needed_count;
   const double utilization = get_server_utilization();
-  if (utilization == 0) return INFINITY;
+  if (utilization < kMinServerUtilization) return INFINITY;
   return std::max<double>(needed_count,
                           worker_count * occupied_seconds_ / worker_seconds_ / utilization);
 }

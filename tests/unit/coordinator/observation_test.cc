@@ -70,6 +70,18 @@ TEST(UtilizationMeterTest, CountsTheWorkersThatTheBusyTimeNeeds) {
   EXPECT_EQ(meter.get_load(160).needed_worker_count, 100);
 }
 
+TEST(UtilizationMeterTest, FixedLoadOfAnIdleServerDoesNotLimitTheWorkers) {
+  UtilizationMeter meter;
+  pb::WorkerUsage usage;
+  usage.set_compute_seconds(0.1);
+  for (int tick = 0; tick < 200; ++tick) {
+    meter.add_server_load(0, tick * 0.0012);
+    meter.add_commit(1, meter.add_usage(usage, /*core_count=*/1));
+    meter.add_interval({.worker_count = 1}, 100ms);
+  }
+  EXPECT_EQ(meter.get_supported_worker_count(), INFINITY);
+}
+
 TEST(UtilizationMeterTest, BusyWorkersCanGrowUntilTheBusiestServerIsSaturated) {
   constexpr uint32_t kWorkerCount = 10;
   UtilizationMeter meter;
