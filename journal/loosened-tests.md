@@ -105,6 +105,34 @@ so no shard existed. It now waits for a commit first; a reviewer found it as str
 One tester also read every change since ff7886e to `splits_test.cc`, `file_conversion_test.cc`, `etcd_store_test.cc`, `degraded_machine_test.cc`, `row_kernel_test.cc`,
 `reader_faults.py` and `split_sequence.py`, and found each as strict.
 
+## Tests of the automatic recovery from one coordinator disk
+
+Commits e0e091f5 to 37f9f244 replaced that recovery by a wait. A model that wrote none of them compared each changed test with its earlier version.
+W is `test_no_command_or_server_changes_anything_beside_two_empty_disks`: the servers' files stay byte-identical, four commands exit with 1 and name the remedy, and every acknowledged commit survives.
+
+| Earlier test | Change | Verdict |
+|---|---|---|
+| `test_returning_disks_restore_every_acknowledged_commit` | No server exits, and the same submitter finishes | Stricter. The assertions on the exits and the pause moved, unchanged, to `test_job_pauses_after_recover_if_the_servers_have_later_commits`. |
+| `test_commits_survive_a_start_without_any_disk_that_has_seen_them`, an expected failure | Nothing commits during the wait, and the servers' latest disks return too | As strict. The old one deleted the only slices of the commits that it required. |
+| `test_servers_may_have_been_on_the_unmounted_disks_too` | Waits for the servers' start, not their registration | As strict: nothing can register. |
+| `test_returning_disks_are_retained_and_do_not_undo_a_cancellation`, `test_returning_log_that_is_not_longer_stops_no_member` | After `recover` | As strict |
+| `test_returning_disks_without_more_commits_let_the_job_continue`, `test_returning_disk_of_an_earlier_release_is_compared` | The helper expects the wait | As strict |
+| `test_checkpoints_in_a_withdrawn_branch_stay_valid`, `test_stale_server_that_syncs_every_shard_does_not_make_the_branch_final`, `test_later_checkpoints_contradict_a_branch_that_lacks_their_server`, `test_branch_that_moves_every_replica_keeps_the_files_of_the_returning_log`, `test_job_continues_when_disks_return_after_drains`, `test_job_needs_no_server_that_a_provisional_branch_has_drained` | W | As strict. Each required that an action in a branch does no harm, and W requires that there is no action. |
+| `test_drain_in_a_provisional_branch_completes_with_the_first_commit` | W, and a drain after `recover` | As strict |
+| `test_job_resumes_without_an_exited_server_that_has_no_replica` | After `recover`; a WAL contradicts the log, not a checkpoint | As strict |
+| `test_recover_succeeds_although_it_withdraws_a_branch` | Became `test_recover_loses_nothing_once_one_disk_has_returned` | **Was weaker:** no coordinator restarted during `recover`, which the command still tolerates. **Restored** as `test_recover_succeeds_although_a_remaining_coordinator_restarts`. |
+| `test_coordinator_with_more_commits_may_die_during_log_comparison` | Killed during its inspection | As strict |
+| `test_repeated_command_does_not_discard_the_job_on_returning_disks` | Finishes the job and checks each acknowledged attempt, with one or two returning disks | Stricter |
+| `test_new_job_pauses_while_servers_have_a_job_that_the_log_lacks` | The previous test | As strict: no new job can start. No test submits after `recover` from a log without the job. |
+| `test_two_empty_disks_do_not_bootstrap_a_second_cluster`, `test_stale_log_does_not_replace_two_damaged_logs`, `test_recover_restores_the_quorum_without_a_lost_machine` | Assert the wait or the refusal first; the last two have a second case | Stricter |
+| `test_seed_has_the_earliest_etcd_version`, `test_recovery_uses_the_version_of_the_installed_etcd` | After `recover` | As strict |
+| `test_recover_removes_the_learner_of_a_lost_machine` | Needs no command, and checks the revoked record and the machine's return | Stricter |
+| The two expected failures for a dead and a failing learner | Must pass | Stricter |
+| Three tests that match log messages | The new wording | As strict |
+| Two `SelectSeedTest`s of withdrawals; `WorkHashChangesWithEachLoadUnit` | Deleted with their code. `BranchOfRelease040DoesNotSupersedeALongerLog` covers stored branches. | As strict |
+| `RecoveryWithoutACoordinatorAcceptsACorruptLog`, and two rows with corrupt logs | `CheckLogMajorityTest`, with all 16 pairs of disk states | Stricter: one declaration no longer covers two logs. |
+| `SoleVoterIsAMajorityUntilALaterBootstrapIsAccepted`, a new test | | **It required too little:** [a copy of such a disk](coordinator-disk-check.md) recovered by itself. It now concerns only a log without keys. |
+
 ## Mutations
 
 Each of the 29 mutations of `tools/check_mutations.py` was built, and was caught within 2,617 seeds; the unchanged code passed

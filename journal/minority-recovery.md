@@ -23,11 +23,14 @@ accepts a coordinator that runs without a log. Naming one absent machine beside 
 The reason travels in the membership report and in `NotLeader`, so every command that waits for a coordinator prints it without code of its own.
 `train` keeps its nodes running while it waits, so the same command serves a local cluster.
 
-**A sole voter is a majority.** Without an exception, a crash during the first start would leave one log beside two empty directories, and ask an
-operator to accept the loss of nothing. The same holds for a restart between `recover` and the first join. A marker file on the
+**An interrupted first start needs no operator.** Without an exception, a crash during the first start would leave one log beside two empty directories, and ask an
+operator to accept the loss of nothing. A marker file on the
 peers was considered: it needs a durable write and a removal at the right step of each join. The log itself already has the evidence. If its
 member is the only registered voter, at most one other is joining, and no later bootstrap was accepted, no quorum can have existed without it. The member ID is
 compared, so a learner's partial copy of an old log does not qualify.
+
+The exception first covered every sole voter, and so a restart between `recover` and the first join. The [independent check](coordinator-disk-check.md) broke that: the evidence is on the one disk,
+and a copy of it keeps the evidence for ever. The log must now also have no keys, so the exception can lose no more than three empty directories do.
 
 ## Logs of 0.4.0
 

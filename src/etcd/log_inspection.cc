@@ -24,8 +24,8 @@ Status read_log_copy(TemporaryMember& copy, const std::stop_token& stop_token, S
   ASSIGN_OR_RETURN(const auto response, client.read_range(make_records_request()));
   log.summary.set_revision(response.header().revision());
   *log.summary.mutable_records() = parse_records(response);
-  log.summary.set_is_sole_voter(has_sole_voter(response));
   ASSIGN_OR_RETURN(log.entries, export_entries(client));
+  log.summary.set_is_unused(log.entries.empty() && has_sole_voter(response));
   return {};
 }
 

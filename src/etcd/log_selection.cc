@@ -139,9 +139,9 @@ Status check_log_majority(const MemberReports& reports,
   if (!is_minority_recovery(reports, coordinator_addresses.size())) return {};
   const auto& [holder, holder_report] =
       *std::ranges::find_if(reports, [](const auto& entry) { return entry.second.has_log(); });
-  // A sole voter is the majority of its cluster, unless a later bootstrap has superseded that.
+  // An unused log is equivalent to a third empty directory, unless a later bootstrap was accepted.
   const pb::LogSummary& log = holder_report.log();
-  if (log.is_sole_voter() && compute_bootstrap_term(reports) == log.records().bootstrap_term() + 1)
+  if (log.is_unused() && compute_bootstrap_term(reports) == log.records().bootstrap_term() + 1)
     return {};
 
   std::vector<std::string> other_addresses = coordinator_addresses;

@@ -378,9 +378,9 @@ class JobRunner {
         if (job.failure_reason().find(kRollbackReason) != std::string::npos) {
           return make_error(
               kJobPaused,
-              "job {} is paused: {}\nThe log may lack committed work. If coordinators "
-              "run without their disks, start them with those, then start the servers "
-              "and repeat the command. Otherwise {} to discard the job.",
+              "job {} is paused: {}\nThe log may lack committed work. If a coordinator disk with a "
+              "later log exists, stop all coordinators before you use it, and start them on that "
+              "disk and two empty directories. Otherwise {} to discard the job.",
               job_id, job.failure_reason(), options_.discard_instruction);
         }
         return make_error(kJobPaused,

@@ -119,8 +119,7 @@ Status OperatorService::resume_job(const pb::ControlRequest& request) {
       // operator's consent to their loss.
       log_.pause_job(fmt::format(
           "the files of server {} do not match the log, but the job can continue without that "
-          "server. If coordinators run without their disks, start them with those first: resuming "
-          "discards their later commits",
+          "server. Resuming discards the commits that the log lacks",
           server.name()));
     }
   }

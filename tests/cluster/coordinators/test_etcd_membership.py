@@ -313,6 +313,28 @@ def test_interrupted_first_start_needs_no_operator(start_spotps, tmp_path, monke
     assert group.get_cluster_id(1) == cluster_id
 
 
+def test_copy_of_a_recovered_disk_waits_beside_two_empty_disks(group):
+    def erase_other_disks():
+        group.erase_disk(0)
+        group.erase_disk(1)
+
+    group.check_keys()
+    group.kill(0, 1, 2)
+    erase_other_disks()
+    group.start(2)
+    wait_until(lambda: run_spotps("recover", "--coordinators", group.address_list, "--lost",
+                                  ",".join(group.addresses[:2]), check=False).returncode == 0)
+    group.save_disk(2)  # Its member is the only voter.
+    group.start(0, 1)
+    group.wait_for_voters()
+    group.write_keys(0)
+    group.kill(0, 1, 2)
+    group.restore_disk(2)
+    erase_other_disks()
+    group.start(0, 1, 2)
+    group.wait_for_recover_command(0, 1)
+
+
 def install_blocking_etcd(monkeypatch, directory):
     """Returns a path. While it exists, coordinators can start etcd only to inspect a log."""
     block_path = directory / "block-etcd"
@@ -436,6 +458,26 @@ def test_revoked_learner_never_registers_although_it_is_promoted(group, tmp_path
     assert group.wait_for_voters()[0] != learner_id
     assert f"is removing the etcd member {learner_id:x}" in group.processes[0].read_log()
     group.check_keys()
+
+
+def test_recover_succeeds_although_a_remaining_coordinator_restarts(group, start_spotps, tmp_path,
+                                                                    monkeypatch):
+    group.check_keys()
+    group.kill(0, 1, 2)
+    block_path = install_blocking_etcd(monkeypatch, tmp_path)
+    group.start(0, 2)
+    for index in (0, 2):
+        group.wait_for_log_line(index, WAIT_MESSAGE)
+    command = start_spotps("recover", "--coordinators", group.address_list, "--lost",
+                           group.addresses[1])
+    wait_until(lambda: any("restarting etcd" in group.processes[index].read_log()
+                           for index in (0, 2)), "a bootstrap")
+    group.kill(2)
+    time.sleep(1)  # Prolongs the restart beyond the command's poll interval.
+    block_path.unlink()
+    group.start(2)
+    command.wait_for_success()
+    group.check_keys((0, 2))
 
 
 def test_job_continues_after_kills_during_recovery(start_train):

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -220,6 +221,32 @@ def test_job_pauses_after_recover_if_the_servers_have_later_commits(job):
     assert "is kept" not in submitter.read_log()
 
 
+@pytest.mark.parametrize("has_old_copy", [False, True])
+def test_later_log_replaces_one_that_the_servers_contradict(job, has_old_copy):
+    job.restart_from_stale_log()
+    if has_old_copy:  # Two logs of the same age, which need no operator.
+        job.group.kill(0, 1, 2)
+        job.group.erase_disk(0)
+        subprocess.run(["cp", "-a", "--sparse=always", job.group.data_directories[2],
+                        job.group.data_directories[0]], check=True)
+        job.group.start(0, 1, 2)
+        job.group.wait_for_voters()
+    else:
+        job.group.accept_loss(0, 1)
+    job.start_servers()
+    assert [server.wait_for_exit() for server in job.cluster.servers] == [1, 1, 1]
+    submitter = job.start_submitter()
+    assert submitter.wait_for_exit() == PAUSED_STATUS
+    assert "that disk and two empty directories" in submitter.read_log()
+    job.group.kill(0, 1, 2)
+    job.mount_disk("coordinator", 1)
+    for index in (0, 2):
+        job.group.erase_disk(index)
+    job.group.start(0, 1, 2)
+    job.group.accept_loss(0, 2)
+    job.finish_and_check()
+
+
 @pytest.mark.parametrize("restarts", [[(0, 1)], [(1,), (0,)]], ids=["together", "one at a time"])
 def test_returning_disks_are_retained_and_do_not_undo_a_cancellation(job, restarts):
     job.restart_from_stale_log()
@@ -308,7 +335,7 @@ def test_job_resumes_without_an_exited_server_that_has_no_replica(job):
                                 and status["under_replicated_shard_count"] == 0)
     submitter = job.start_submitter()
     assert submitter.wait_for_exit() == PAUSED_STATUS
-    assert "resuming discards their later commits" in submitter.read_log()
+    assert "Resuming discards the commits that the log lacks" in submitter.read_log()
     acknowledged_count = len(job.list_acknowledged_attempts())
     submitter = job.start_submitter()
     job.start_worker()
@@ -380,6 +407,22 @@ def test_repeated_command_does_not_discard_the_job_on_returning_disks(start_spot
     job.kill_clients_and_servers()
     job.restart_with_disks(*returning_indexes)
     job.finish_and_check()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/three-empty-disks-start-a-new-cluster.md")
+def test_job_survives_three_disks_that_return_one_at_a_time(job):
+    job_id = job.cluster.wait_for_status()["job_id"]
+    job.group.kill(0, 1, 2)
+    job.kill_clients_and_servers()
+    for directory in job.group.data_directories:
+        os.rename(directory, f"{directory}.old")
+    job.group.start(0, 1, 2)
+    job.start_servers()
+    job.group.wait_for_voters()
+    for index in range(3):
+        job.restart_with_disks(index)
+    assert job.cluster.wait_for_status()["job_id"] == job_id
 
 
 @pytest.mark.parametrize("action", ["mount", "recover", "recover with TLS"])

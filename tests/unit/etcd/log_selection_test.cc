@@ -138,10 +138,10 @@ TEST(CheckLogMajorityTest, OneLogRequiresThatBothOthersAreDeclaredLost) {
   }
 }
 
-TEST(CheckLogMajorityTest, SoleVoterIsAMajorityUntilALaterBootstrapIsAccepted) {
+TEST(CheckLogMajorityTest, UnusedLogSufficesUntilALaterBootstrapIsAccepted) {
   MemberReports reports = {
       {"a", make_log_report(2, 9)}, {"b", make_empty_report()}, {"c", make_empty_report()}};
-  reports["a"].mutable_log()->set_is_sole_voter(true);
+  reports["a"].mutable_log()->set_is_unused(true);
   reports["c"].set_bootstrap_term(2);
   EXPECT_TRUE(check_log_majority(reports, {"a", "b", "c"}, {}, false).ok());
   reports["c"].set_bootstrap_term(3);
