@@ -44,6 +44,7 @@ class InputReader {
     const pb::ModelMetadata& model = stored_model != nullptr
                                          ? stored_model->get_metadata()
                                          : pb::ModelMetadata::default_instance();
+    schema.set_has_real_labels(!has_labels && models::find_label_type(model) == pb::LABEL_REAL);
     const auto make_manifest = [&](pb::LabelType label_type) {
       return models::make_model_manifest(model.input_schema(),
                                          {.locations = locations,

@@ -102,14 +102,20 @@ def read_examples(data: Locations, model: Model | None = None, *, row_count: int
                   columns: Names = (), feature_columns: Names = (), ignore_columns: Names = (),
                   categorical_columns: Names = (), numeric_columns: Names = (),
                   real_columns: Names = (), list_columns: Names = (), list_separator: str = "",
-                  crosses: Sequence[Names] = (), unlabeled: bool = False) -> Iterator[Examples]:
+                  crosses: Sequence[Names] = (), unlabeled: bool = False, quoting: str = "",
+                  multiline_rows: bool = False,
+                  plain_directories: bool = False) -> Iterator[Examples]:
     """Yields the rows of data in order, about row_count at a time. data is as `--data`.
 
     With model, the columns are read as in its training. If has_labels is false, the label column
-    may be absent, and labels is unspecified. The other arguments are the column options of
+    may be absent, and labels is unspecified. The other arguments are the input options of
     `spotps predict`; names are a sequence, or one string with commas.
     """
+    if quoting not in ("", "double", "backslash", "none"):
+        raise ValueError(f"quoting is {quoting!r}; expected 'double', 'backslash' or 'none'")
     schema = {
+        "quoting": f"QUOTING_{quoting.upper() or 'DETECT'}", "multiline_rows": multiline_rows,
+        "has_plain_directories": plain_directories,
         "label_column": label_column, "weight_column": weight_column,
         "headerless_columns": list_names(columns), "selected_columns": list_names(feature_columns),
         "ignored_columns": list_names(ignore_columns),

@@ -53,6 +53,9 @@ Status score_input(const PredictOptions& options) {
   input.uses_field_indexes = scorer.uses_fields();
   input.schema.set_has_real_labels(
       models::get_model(model.get_metadata().model_settings().kind()).has_real_labels());
+  for (const uint64_t index : {0, 1}) {
+    if (!scorer.has_key(index)) input.schema.add_unknown_label_indexes(index);
+  }
   ASSIGN_OR_RETURN(
       const pb::Manifest manifest,
       models::make_model_manifest(model.get_metadata().input_schema(), input, scratch_directory));

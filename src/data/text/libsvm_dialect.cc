@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <array>
+#include <functional>
 #include <vector>
 
 #include "data/features/cell_text.h"
@@ -44,7 +45,7 @@ pb::FeatureSyntax detect_feature_syntax(const std::vector<Tokens>& rows) {
 }
 
 // Whether the row can be read as LABEL[:WEIGHT] and features.
-bool may_start_with_label(const Tokens& tokens, pb::LabelType label_type) {
+bool may_start_with_label(pb::LabelType label_type, const Tokens& tokens) {
   if (!has_colon(tokens[0])) return true;
   // A rating is followed by a user and an item.
   return absl::c_count(tokens[0], ':') == 1 && parse_label(get_head(tokens[0]), label_type).ok() &&
@@ -52,7 +53,7 @@ bool may_start_with_label(const Tokens& tokens, pb::LabelType label_type) {
          (label_type != pb::LABEL_REAL || tokens.size() > 2);
 }
 
-bool may_start_with_feature(const Tokens& tokens, pb::FeatureSyntax syntax) {
+bool may_start_with_feature(pb::FeatureSyntax syntax, const Tokens& tokens) {
   // As an index, the label -1 is the intercept's key.
   return syntax != pb::FEATURE_INDEX &&
          absl::c_count(tokens[0], ':') == (syntax == pb::FEATURE_INDEX_VALUE ? 1 : 2) &&
@@ -74,26 +75,61 @@ bool infer_label_weights(const std::vector<Tokens>& rows, pb::LabelType label_ty
          vary_in_first_token(rows, get_tail);
 }
 
+// Returns the token after the first that has this index, or "".
+std::string_view find_feature(const Tokens& tokens, std::string_view index) {
+  const auto token = std::ranges::find(tokens.begin() + 1, tokens.end(), index, get_head);
+  return token == tokens.end() ? "" : *token;
+}
+
+bool has_unknown_first_index(const Tokens& tokens, const pb::InputSchema& schema) {
+  return absl::c_linear_search(schema.unknown_label_indexes(),
+                               parse_feature_index(get_head(tokens[0])));
+}
+
+// Users and items have the value 1.
+bool has_binary_features(const Tokens& tokens) {
+  return absl::c_all_of(std::span(tokens).subspan(1),
+                        [](std::string_view token) { return parse_number(get_tail(token)) == 1; });
+}
+
+// Whether the first token, as a feature, contradicts the row or the model.
+bool contradicts_first_feature(const Tokens& tokens, const pb::InputSchema& schema) {
+  const std::string_view feature = find_feature(tokens, get_head(tokens[0]));
+  if (!feature.empty()) return feature != tokens[0];
+  // A new feature 0 would precede the feature 1, with which the other rows start.
+  return !schema.weight_column().empty() && has_unknown_first_index(tokens, schema) &&
+         find_feature(tokens, "1").empty();
+}
+
 // Returns whether rows that need no labels start with LABEL:WEIGHT, which also has the form of a
-// feature. For a model without weights, that takes clicks and non-clicks.
+// feature. See journal/review-of-input-0.5.0.md.
 Result<bool> resolve_ignored_weights(const std::vector<Tokens>& rows, const pb::InputSchema& schema,
                                      pb::FeatureSyntax syntax) {
   if (schema.row_start() != pb::ROW_START_UNDECLARED) {
     return schema.row_start() == pb::ROW_START_LABEL_WEIGHT;
   }
   const bool has_weights = !schema.weight_column().empty();
-  const auto may_be_labeled = [&](const Tokens& tokens) {
-    return may_start_with_label(
-        tokens, has_weights && schema.has_real_labels() ? pb::LABEL_REAL : pb::LABEL_BINARY);
-  };
-  const auto may_be_unlabeled = [&](const Tokens& tokens) {
-    return may_start_with_feature(tokens, syntax);
-  };
+  const pb::LabelType label_type =
+      has_weights && schema.has_real_labels() ? pb::LABEL_REAL : pb::LABEL_BINARY;
   const auto row = absl::c_find_if(rows, [](const Tokens& tokens) { return has_colon(tokens[0]); });
   if (row == rows.end()) return has_weights;
-  if (!absl::c_all_of(rows, may_be_labeled)) return false;
-  if (!absl::c_all_of(rows, may_be_unlabeled)) return true;
-  if (!has_weights && !vary_in_first_token(rows, get_head)) return false;
+  if (!absl::c_all_of(rows, std::bind_front(may_start_with_label, label_type))) return false;
+  if (!absl::c_all_of(rows, std::bind_front(may_start_with_feature, syntax))) return true;
+  const bool has_inferred_weights = infer_label_weights(rows, label_type);
+  if (!has_weights && !has_inferred_weights) return false;
+  // Without its first token, such a row has the same prediction, or no longer repeats an index.
+  const auto has_redundant_start = [&](const Tokens& tokens) {
+    return has_unknown_first_index(tokens, schema) ||
+           !find_feature(tokens, get_head(tokens[0])).empty();
+  };
+  if (absl::c_all_of(rows, has_redundant_start)) return true;
+  if (has_inferred_weights &&
+      (label_type == pb::LABEL_REAL ? absl::c_all_of(rows, has_binary_features)
+                                    : absl::c_any_of(rows, [&](const Tokens& tokens) {
+                                        return contradicts_first_feature(tokens, schema);
+                                      }))) {
+    return true;
+  }
   return make_error(
       ErrorCode::kInvalidArgument,
       "the row starts with {}, which may be LABEL:WEIGHT (pass --weight-column {}) or "

@@ -1,5 +1,7 @@
 #include "data/text/row_splitter.h"
 
+#include <utility>
+
 #include "data/features/cell_text.h"
 #include "data/text/tokens.h"
 
@@ -59,6 +61,9 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
   column_count_ = min_cell_count_ = columns.size();
   const auto label = std::ranges::find(columns, ColumnType::kLabel, &Column::type);
   if (label != columns.end()) label_index_ = label - columns.begin();
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (columns[index].type != ColumnType::kIgnored) used_indexes_.push_back(index);
+  }
   accepts_unclosed_quotes_ = detects_syntax_ && separator_ == "\t" && column_count_ > 1;
   // In CSV, an extra empty cell may also result from an unquoted separator in an earlier cell.
   accepts_trailing_separator_ = has_trailing_separator_ || (layout.version() > 0 && label_index_ &&
@@ -110,8 +115,13 @@ Status RowSplitter::resolve_backslashes(std::string_view row) {
   if (!try_syntax(row, QuoteSyntax::kStrictBackslash) || has_literal_quote(row, cells_)) {
     return split_row(row);
   }
-  if (is_double &&
-      (sampled_quotes_ == pb::QUOTES_BACKSLASH || std::ranges::equal(cells_, first_cells))) {
+  const auto has_two_readings = [&](size_t index) {
+    if (index >= cells_.size()) return false;
+    return is_double ? cells_[index] != first_cells[index] : cells_[index].find('\\') != kNotFound;
+  };
+  if ((is_double && sampled_quotes_ == pb::QUOTES_BACKSLASH) ||
+      (cells_.size() == first_cells.size() &&
+       std::ranges::none_of(used_indexes_, has_two_readings))) {
     return {};
   }
   return {ErrorCode::kFailedPrecondition,
@@ -214,7 +224,7 @@ Status RowSplitter::check_row_end(std::string_view row, std::string_view text) {
                       line_count);
   }
   const size_t escaped_line_count = count_row_lines(pb::QUOTING_BACKSLASH);
-  if (escaped_line_count <= 1) return {};
+  if (std::cmp_less_equal(escaped_line_count, std::ranges::count(row, '\n') + 1)) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "the line may be a row with literal quotes (pass --quoting none) or the first "
                     "of {} lines of a row whose quotes are escaped as \\\" (pass --quoting "

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "data/features/columns.h"
 #include "data/text/cell_splitter.h"
@@ -22,7 +23,8 @@ class RowSplitter {
   Status split_row(std::string_view row);
 
   // Follows a successful split_row. Gives the backslashes in quoted cells the meaning that the
-  // schema has for them. Returns kFailedPrecondition if that does not decide.
+  // schema has for them. Returns kFailedPrecondition if that does not decide a column that
+  // is not ignored.
   Status resolve_backslashes(std::string_view row);
 
   // Returns what row shows about its writer, or QUOTES_UNSET if it is malformed in every syntax.
@@ -69,6 +71,7 @@ class RowSplitter {
   size_t column_count_;
   size_t min_cell_count_;  // Without the header's trailing unnamed columns.
   std::optional<size_t> label_index_;
+  std::vector<size_t> used_indexes_;  // Of the columns that are not ignored.
   std::span<const std::string_view> cells_;
   bool has_first_syntax_ = false;  // Whether the last split_row succeeded with syntax_.
 };

@@ -18,9 +18,11 @@ size_t RowDelimiter::get_complete_size(std::string_view text) const {
 
 RowDelimiter make_row_delimiter(const pb::InputSchema& schema, const TextHeader& header) {
   if (!header.has_multiline_rows) return {};
+  const bool has_backslash_escapes =
+      schema.quoting() == pb::QUOTING_DETECT && schema.sampled_quotes() == pb::QUOTES_BACKSLASH;
   return {.is_multiline = true,
           .separator = header.layout.separator().front(),
-          .quoting = schema.quoting()};
+          .quoting = has_backslash_escapes ? pb::QUOTING_BACKSLASH : schema.quoting()};
 }
 
 size_t count_lines(std::string_view text) {

@@ -252,7 +252,14 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
   for (const data::Cell& element : cell.elements) {
     RETURN_IF_ERROR(encoder_.add_element(column_index, convert_value(element), builder));
   }
-  return encoder_.add_cell(column_index, convert_value(cell.value), builder);
+  const data::Cell value = convert_value(cell.value);
+  Status status = encoder_.add_cell(column_index, value, builder);
+  // Text that may be a joined list is one element if the model was trained on that element.
+  if (status.ok() || encoder_.get_columns()[column_index].unused_separators.empty() ||
+      !std::holds_alternative<std::string_view>(value) || !has_feature(column_index, value)) {
+    return status;
+  }
+  return encoder_.add_element(column_index, value, builder);
 }
 
 Status NamedRowEncoder::check_no_column_is_omitted(std::span<const Cell> row,

@@ -115,7 +115,7 @@ def test_list_that_is_joined_by_a_character_of_its_elements_is_refused(tmp_path)
                    run_train(tmp_path / "new", "--data", path, "--init-model", model, check=False)]:
         assert 'joined.csv: column "tags" is the text "a,b,c"; expected a list' in result.stderr
     run_spotps(*arguments, "--accept-column-changes", "tags")
-    for elements in (["c"], ["a,b", "c"], ["d,new", "e"]):
+    for elements in (["a,b"], ["c"], ["a,b", "c"], ["d,new", "e"]):
         assert predict_row(model, {"tags": "|".join(elements)}) == \
             predict_row(model, {"tags": elements})
 

@@ -1,5 +1,7 @@
 """predict with a model that was trained on LIBSVM rows that start with LABEL:WEIGHT."""
 
+import random
+
 import pytest
 
 import spotps
@@ -32,7 +34,7 @@ def test_click_weights_are_no_features_and_features_are_no_weights(tmp_path):
     for heads in (["0:4", "1"], ["0:4", "1:2"], ["0:4", "0:4"], ["1:3", "1:3"]):
         rows = [f"{heads[label]} {row}" for label, row in zip(labels, features)]
         assert predict_rows(rows, "--weight-column=label").stdout == expected, heads
-        assert predict_rows(rows, check=False).stdout == (expected if "1" in heads else "")
+        assert predict_rows(rows).stdout == expected, heads
     result = predict_rows(features, check=False)
     assert result.returncode != 0 and result.stdout == ""
     assert all(text in result.stderr for text in ['score.svm:1', '"1:1"', "--weight-column label"])
@@ -48,6 +50,27 @@ def test_click_weights_are_no_features_and_features_are_no_weights(tmp_path):
 def test_first_feature_beside_index_0_is_not_dropped(tmp_path, other_row, rows):
     predict_rows = train_model(tmp_path, ["1:1 1:0.9 4:1", other_row] * 500)
     assert "may be LABEL:WEIGHT" in predict_rows(rows, check=False).stderr
+
+
+def test_weights_are_detected_if_the_model_lacks_index_0(tmp_path):
+    predict_rows = train_model(tmp_path, ["1:1 1:0.9 4:1", "0:2 3:1"] * 500)
+    assert predict_rows(["1:1 4:1", "0:2 3:1"]).stdout == predict_rows(["4:1", "3:1"]).stdout
+
+
+@pytest.mark.parametrize("first_index, density, has_values", [
+    (0, 1, True), (0, 0.3, True), (0, 0.3, False), (1, 1, True), (1, 0.3, False), (1000, 1, False)])
+def test_held_out_rows_in_the_training_layout_need_no_option(tmp_path, first_index, density,
+                                                             has_values):
+    generator = random.Random(1)
+    features = [" ".join(f"{first_index + offset}:{generator.randint(2, 9) if has_values else 1}"
+                         for offset in range(12) if offset == 11 or generator.random() < density)
+                for _ in range(1000)]
+    rows = [f"{'1:1' if index % 10 == 0 else '0:10'} {row}" for index, row in enumerate(features)]
+    predict_rows = train_model(tmp_path, rows[:800])
+    # Only dense rows, or a model without the indexes 0 and 1, need no variety of labels.
+    for selection in [slice(800, None), *[slice(800, 801), slice(801, 802)] * (density == 1)]:
+        assert predict_rows(rows[selection]).stdout == \
+            predict_rows(f"0 {row}" for row in features[selection]).stdout
 
 
 def test_first_token_with_one_reading_needs_no_option(tmp_path):
@@ -69,7 +92,11 @@ def test_rating_weights_are_no_features(tmp_path, rating_format):
     predict_rows = train_model(tmp_path, rows, "--model=mf")
     expected = predict_rows(f"0 {row}" for row in features).stdout
     assert predict_rows(rows, "--weight-column=label").stdout == expected
-    assert predict_rows(rows, check=False).stdout == (expected if "." in rating_format else "")
+    assert predict_rows(rows).stdout == expected
+    examples = spotps.read_examples(write_rows(tmp_path / "score.svm", rows[:100]),
+                                    spotps.load_model(tmp_path / "out/model"), has_labels=False)
+    assert [key for part in examples for key in part.keys] == \
+        [index for pair in pairs[:100] for index in pair]
     assert predict_rows(features).stdout == expected
 
 
@@ -80,14 +107,14 @@ def test_weights_are_no_features_for_a_model_without_weights(tmp_path):
         return run_spotps("predict", "--model", model, *arguments, "--data",
                           write_rows(tmp_path / "score.svm", rows), check=False)
 
-    assert predict_rows(["1:3 1:1", "0:2 2:1"], "--weight-column=label").stdout == \
+    assert predict_rows(["1:3 1:1", "0:2 2:1"]).stdout == \
         predict_rows(["1 1:1", "0 2:1"]).stdout != ""
-    for rows in [["1:3 3:1", "0:2 2:1"], ["0:3 1:2", "1:2 2:1"], ["0:1 3:1", "1:1 2:1"]]:
+    for rows in [["1:3 3:1", "0:2 2:1"], ["0:3 1:2", "1:2 2:1"]]:
         assert "may be LABEL:WEIGHT" in predict_rows(rows).stderr
         assert predict_rows(rows, "--unlabeled").stdout == \
             predict_rows(f"0 {row}" for row in rows).stdout != ""
-    assert predict_rows(["1:3 3:1", "1:2 2:1"]).stdout == \
-        predict_rows(["0 1:3 3:1", "0 1:2 2:1"]).stdout != ""
+    for rows in [["1:3 3:1", "1:2 2:1"], ["0:1 3:1", "1:1 2:1"]]:
+        assert predict_rows(rows).stdout == predict_rows(f"0 {row}" for row in rows).stdout != ""
 
 
 def test_weights_without_evidence_are_no_features_for_a_model_without_weights(tmp_path):

@@ -1,0 +1,60 @@
+"""What the sampled quotes decide, and which rows still need --quoting."""
+
+import gzip
+
+import pytest
+
+import spotps
+from harness import run_spotps
+
+
+def read_keys(path, **options):
+    return [key for examples in spotps.read_examples(path, **options) for key in examples.keys]
+
+
+@pytest.mark.parametrize("rows", ['1,"\\\\d, e",a\n0,f,b\n', '1,"\\\\d, 55\\" tv",a\n0,"""f""",b\n'],
+                         ids=["enclosing", "double"])
+def test_backslashes_in_an_ignored_column_need_no_option(tmp_path, rows):
+    path = tmp_path / "rows.csv"
+    path.write_text("label,note,site\n" + rows)
+    (tmp_path / "plain.csv").write_text("label,site\n1,a\n0,b\n")
+    assert read_keys(path, ignore_columns="note") == read_keys(tmp_path / "plain.csv")
+    result = run_spotps("convert", "--data", path, "--output", tmp_path / "out", check=False)
+    assert "rows.csv:2: a backslash in a quoted cell" in result.stderr
+
+
+def test_read_examples_takes_the_options_that_a_refusal_names(tmp_path):
+    path = tmp_path / "rows.csv"
+    for quoting, cell in [("double", "a\\\\b"), ("backslash", "a\\b"), ("none", '"a\\\\b"')]:
+        path.write_text(f'label,path\n1,"a\\\\b"\n0,{cell}\n')
+        first_key, second_key = read_keys(path, quoting=quoting)
+        assert first_key == second_key
+    path.write_text('text\tb\nx\t"p\nq\tr"\n')
+    assert len(read_keys(path, has_labels=False, multiline_rows=True)) == 2
+    with pytest.raises(ValueError, match="quoting is 'spark'"):
+        read_keys(path, quoting="spark")
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["plain", "gzip"])
+@pytest.mark.parametrize("separator", [",", "\t"], ids=["comma", "tab"])
+def test_rows_with_newlines_end_by_the_sampled_escapes(tmp_path, separator, encode):
+    """In RFC 4180, the cell of 12" would continue into the next row."""
+    def write_rows(name, escaped_quote):
+        rows = [["review", "label", "size"], ['"ok\nmaybe"', "1", '"27~ monitor"'],
+                ['"Good.\n\nAgain"', "0", '"12~"'], ['"ok\nmaybe"', "0", '"27~ monitor"']]
+        text = "".join(separator.join(row).replace("~", escaped_quote) + "\n" for row in rows)
+        (tmp_path / name).write_bytes(encode(text.encode()))
+        return tmp_path / name
+
+    keys = read_keys(write_rows("spark", '\\"'))
+    assert len(keys) == 6 and keys == read_keys(write_rows("rfc4180", '""'))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/write-table-backslashes-have-two-keys.md")
+def test_backslashes_of_write_table_have_one_key(tmp_path):
+    path = tmp_path / "rows.tsv"
+    path.write_text('"label"\t"path"\t"size"\n1\t"\\\\srv\\share"\t"55\\" tv"\n'
+                    '0\t"\\\\srv\\share"\t"tv"\n')
+    first_key, second_key = read_keys(path, ignore_columns="size")
+    assert first_key == second_key
