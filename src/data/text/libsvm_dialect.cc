@@ -116,7 +116,12 @@ Result<bool> resolve_ignored_weights(const std::vector<Tokens>& rows, const pb::
   if (!absl::c_all_of(rows, std::bind_front(may_start_with_label, label_type))) return false;
   if (!absl::c_all_of(rows, std::bind_front(may_start_with_feature, syntax))) return true;
   const bool has_inferred_weights = infer_label_weights(rows, label_type);
-  if (!has_weights && !has_inferred_weights) return false;
+  // With labels, exactly the non-clicks of such rows would have the feature 1.
+  const auto has_one_index_1 = [](const Tokens& tokens) {
+    return std::ranges::count(tokens, "1", get_head) == 1;
+  };
+  if (!has_weights && (!has_inferred_weights || absl::c_all_of(rows, has_one_index_1)))
+    return false;
   // Without its first token, such a row has the same prediction, or no longer repeats an index.
   const auto has_redundant_start = [&](const Tokens& tokens) {
     return has_unknown_first_index(tokens, schema) ||

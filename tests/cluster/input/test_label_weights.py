@@ -109,11 +109,10 @@ def test_weights_are_no_features_for_a_model_without_weights(tmp_path):
 
     assert predict_rows(["1:3 1:1", "0:2 2:1"]).stdout == \
         predict_rows(["1 1:1", "0 2:1"]).stdout != ""
-    for rows in [["1:3 3:1", "0:2 2:1"], ["0:3 1:2", "1:2 2:1"]]:
-        assert "may be LABEL:WEIGHT" in predict_rows(rows).stderr
-        assert predict_rows(rows, "--unlabeled").stdout == \
-            predict_rows(f"0 {row}" for row in rows).stdout != ""
-    for rows in [["1:3 3:1", "1:2 2:1"], ["0:1 3:1", "1:1 2:1"]]:
+    assert "may be LABEL:WEIGHT" in predict_rows(["1:3 3:1", "0:2 2:1"]).stderr
+    assert predict_rows(["1:3 3:1", "0:2 2:1"], "--unlabeled").stdout == \
+        predict_rows(["0 1:3 3:1", "0 0:2 2:1"]).stdout != ""
+    for rows in [["1:3 3:1", "1:2 2:1"], ["0:3 1:2", "1:2 2:1"], ["0:1 3:1", "1:1 2:1"]]:
         assert predict_rows(rows).stdout == predict_rows(f"0 {row}" for row in rows).stdout != ""
 
 
@@ -152,3 +151,12 @@ def test_repeated_first_index_is_no_label_for_a_model_with_weights(tmp_path):
                    write_rows(tmp_path / "score.svm", [label + row for row in rows]), check=False)
         for label in ("", "0 "))
     assert "may be LABEL:WEIGHT" in actual.stderr or actual.stdout == expected.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/predict-scores-label-weight-with-unweighted-model.md")
+def test_weights_of_one_label_are_no_features_for_a_model_without_weights(tmp_path):
+    model = train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500)
+    result = run_spotps("predict", "--model", model, "--data",
+                        write_rows(tmp_path / "score.svm", ["0:3 2:1", "0:2 2:1"]), check=False)
+    assert len(set(result.stdout.split())) <= 1
