@@ -120,8 +120,8 @@ def test_weights_without_evidence_are_no_features_for_a_model_without_weights(tm
     arguments = ["predict", "--model", train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500),
                  "--data", write_rows(tmp_path / "score.svm", ["1:3 2:1", "0:2 2:1"])]
     assert "may be LABEL:WEIGHT" in run_spotps(*arguments, check=False).stderr
-    first, second = run_spotps(*arguments, "--weight-column=label").stdout.split()
-    assert first == second
+    assert run_spotps(*arguments, "--weight-column=label").stdout == \
+        run_spotps(*arguments[:-1], write_rows(tmp_path / "plain.svm", ["0 2:1"] * 2)).stdout
     (examples,) = spotps.read_examples(tmp_path / "score.svm", unlabeled=True)
     assert examples.keys.tolist() == [1, 2, 0, 2]
 
@@ -157,6 +157,7 @@ def test_repeated_first_index_is_no_label_for_a_model_with_weights(tmp_path):
                    reason="journal/bugs/predict-scores-label-weight-with-unweighted-model.md")
 def test_weights_of_one_label_are_no_features_for_a_model_without_weights(tmp_path):
     model = train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500)
-    result = run_spotps("predict", "--model", model, "--data",
-                        write_rows(tmp_path / "score.svm", ["0:3 2:1", "0:2 2:1"]), check=False)
-    assert len(set(result.stdout.split())) <= 1
+    actual, expected = (
+        run_spotps("predict", "--model", model, "--data", write_rows(tmp_path / "score.svm", rows),
+                   check=False) for rows in (["0:3 2:1", "0:2 2:1"], ["0 2:1"] * 2))
+    assert "may be LABEL:WEIGHT" in actual.stderr or actual.stdout == expected.stdout
