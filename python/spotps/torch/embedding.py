@@ -28,11 +28,12 @@ SPARE_VALUE_COUNT = 1 << 16
 RELEASE_4_PARAMETER_NAME = "table_rows_placeholder"
 
 
-@dataclass(frozen=True)
+@dataclass
 class Lookup:
     keys: Keys  # Distinct.
     count_occurrences: Callable[[], NDArray[Any]]  # Of each key in the module's input.
-    is_tracked: bool  # By autograd.
+    # Of keys in the parameter. Set once a backward pass has reached the lookup.
+    row_indexes: NDArray[np.int64] | None = None
 
 
 def renew_rows(unit: Unit, table: str, keys: NDArray[Any], counts: NDArray[Any]) -> None:
@@ -110,11 +111,11 @@ class SparseModule(TableModule):
         table = unit.job.tables[self.table]
         counts = np.zeros(len(rows.keys), np.float32)
         for lookup in self._lookups:
-            if lookup.is_tracked:
-                counts[rows.find_indexes(lookup.keys)] += (
+            if lookup.row_indexes is not None:
+                counts[lookup.row_indexes] += (
                     lookup.count_occurrences() if table.update_dimension > table.dimension else 1)
         is_used: Any = slice(None) if counts.all() else (counts > 0) | gradients.any(axis=1)
-        self._buffer_lookup(unit, Lookup(rows.keys[is_used], counts[is_used].copy, True),
+        self._buffer_lookup(unit, Lookup(rows.keys[is_used], counts[is_used].copy),
                             unit.update, gradients[is_used])
 
     def _buffer_lookup(self, unit: Unit, lookup: Lookup,
@@ -154,10 +155,14 @@ class SparseModule(TableModule):
         if not isinstance(source, Unit):
             return torch.from_numpy(source[self.table].lookup(keys))
         rows = self._get_unit_rows()
-        is_tracked = torch.is_grad_enabled() and rows.parameter.requires_grad
-        self._lookups.append(Lookup(keys, count_occurrences, is_tracked))
-        read_rows = rows.track_rows if is_tracked else rows.read_rows
-        return read_rows(keys, functools.partial(source.pull, self.table))
+        lookup = Lookup(keys, count_occurrences)
+        self._lookups.append(lookup)
+        pull_rows = functools.partial(source.pull, self.table)
+        if not torch.is_grad_enabled() or not rows.parameter.requires_grad:
+            return rows.read_rows(keys, pull_rows)
+        values, row_indexes = rows.track_rows(keys, pull_rows)
+        values.register_hook(lambda _: setattr(lookup, "row_indexes", row_indexes))
+        return values
 
     def _add_parameter(self) -> None:
         self.table_rows = torch.nn.Parameter(torch.tensor(make_spare_rows(self._dimension or 1)))

@@ -10,7 +10,7 @@ import torch
 from spotps.cluster import Table
 from spotps.model import Model
 from spotps.torch.dense import Dense
-from spotps.torch.table_module import TableModule, list_stored_parameters
+from spotps.torch.table_module import ROWS_NAME, TableModule, list_stored_parameters
 from spotps.unit import Unit
 
 
@@ -26,6 +26,10 @@ def check_parameters_are_stored(network: torch.nn.Module, modules: list[TableMod
         if parameter.requires_grad and id(parameter) not in stored_ids:
             raise ValueError(f"parameter {name!r} is in no table; wrap its module in "
                              "spotps.torch.Dense, or set its requires_grad to False")
+    row_ids = [id(getattr(module, ROWS_NAME)) for module in modules if hasattr(module, ROWS_NAME)]
+    if len(set(row_ids)) < len(row_ids):
+        raise ValueError(f"two embeddings share the parameter {ROWS_NAME!r}; to share rows, use one "
+                         "module twice, or give both modules the same table")
     tables = [module.table for module in modules]
     for module in dense_modules:
         if tables.count(module.table) > 1:
@@ -54,6 +58,21 @@ def make_tables(network: torch.nn.Module) -> list[Table]:
     return list(tables.values())
 
 
+def allow_single_row(network: torch.nn.Module, cleanup: contextlib.ExitStack) -> None:
+    """Until cleanup, batch normalization of one value per channel uses the running statistics.
+
+    PyTorch refuses such a batch in training mode, and a program does not choose its units.
+    """
+    def select_mode(module: torch.nn.Module, inputs: tuple[torch.Tensor, ...]) -> None:
+        if module.training and inputs and inputs[0].numel() == inputs[0].shape[1]:
+            cleanup.callback(module.train)
+            module.eval()
+
+    for module in network.modules():
+        if isinstance(module, torch.nn.modules.batchnorm._BatchNorm):
+            cleanup.enter_context(module.register_forward_pre_hook(select_mode))
+
+
 @contextlib.contextmanager
 def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
     """Makes network read through unit, and at the end buffers its gradients as unit's updates.
@@ -70,6 +89,8 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
             for submodule in network.modules():
                 cleanup.callback(setattr, submodule, "training", submodule.training)
             network.eval()
+        elif unit.job.field_count > 0 and len(unit.examples) == 1:
+            allow_single_row(network, cleanup)
         for module in modules:
             cleanup.callback(module.detach_source)
             module.attach_unit(unit, rows)

@@ -19,8 +19,10 @@ ROWS_NAME = "table_rows"
 
 def list_stored_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
     """Returns the parameters of module by name, without the rows of sparse tables."""
+    row_ids = {id(getattr(submodule, ROWS_NAME, None)) for submodule in module.modules()
+               if isinstance(submodule, TableModule)}
     return {name: parameter for name, parameter in module.named_parameters()
-            if name.rpartition(".")[2] != ROWS_NAME}
+            if id(parameter) not in row_ids}
 
 
 class TableModule(torch.nn.Module):

@@ -20,6 +20,30 @@ def pad_rows(tensor: torch.Tensor, row_count: int) -> torch.Tensor:
     return torch.nn.functional.pad(tensor.detach(), (0, 0, 0, row_count - len(tensor)))
 
 
+class SelectRows(torch.autograd.Function):
+    """Returns source[indexes], and an alias of source for the next selection.
+
+    So consecutive selections form a chain, along which a backward pass adds to one gradient.
+    With index_select, each would allocate a gradient of the size of source.
+    """
+
+    @staticmethod
+    def forward(context: Any, source: torch.Tensor,
+                indexes: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor]:
+        context.set_materialize_grads(False)
+        context.indexes, context.shape = indexes, source.shape
+        return source.index_select(0, indexes), source.detach()
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor | None) -> tuple[torch.Tensor | None, None]:
+        row_gradients, total = gradients
+        if row_gradients is None:
+            return total, None
+        if total is None:
+            total = row_gradients.new_zeros(context.shape)
+        return total.index_add_(0, context.indexes, row_gradients), None
+
+
 class UnitRows:
     """Row i of parameter belongs to keys[i]. Further rows are spare, and it grows if they run out.
 
@@ -31,10 +55,12 @@ class UnitRows:
                  values: Values) -> None:
         self.parameter = parameter
         self.keys = keys
+        self._sorted_index: tuple[Keys, NDArray[np.int64]] | None = None  # Keys and their rows.
         self._table = table
         self._is_closed = False
         self._lock = threading.RLock()  # Accumulators do not exclude each other.
         self._accumulator: Any = None
+        self._chain_end: torch.Tensor | None = None  # The source of the next SelectRows.
         self._hooks: weakref.WeakSet[Any] = weakref.WeakSet()  # One for each live accumulator.
         parameter.grad = None
         with torch.inference_mode(parameter.is_inference()):
@@ -42,50 +68,72 @@ class UnitRows:
 
     def close(self) -> None:
         self._is_closed = True
-        self._accumulator = None
+        self._accumulator = self._chain_end = None
 
-    def find_indexes(self, keys: Keys) -> NDArray[np.int64]:
+    def read_rows(self, keys: Keys, pull_rows: Callable[[Keys], Values]) -> torch.Tensor:
+        """Returns the rows of keys without a gradient, and adds none to the parameter."""
+        with self._lock:
+            indexes = self._find_indexes(keys)
+            rows = self.parameter.detach()[indexes[indexes >= 0]].to("cpu", torch.float32)
+        if len(rows) == len(keys) > 0:
+            return rows
+        all_rows = torch.from_numpy(pull_rows(keys))
+        all_rows[indexes >= 0] = rows
+        return all_rows
+
+    def track_rows(self, keys: Keys,
+                   pull_rows: Callable[[Keys], Values]) -> tuple[torch.Tensor, NDArray[np.int64]]:
+        """Returns the rows of distinct keys as a function of the parameter, and their indexes."""
+        with self._lock:
+            indexes = self._find_indexes(keys)
+            if (is_new := indexes < 0).any():
+                indexes[is_new] = self._append_rows(keys[is_new], pull_rows(keys[is_new]))
+            rows = self._view_parameter()
+            if keys is not self.keys or len(keys) < len(rows):
+                rows, self._chain_end = SelectRows.apply(
+                    rows if self._chain_end is None else self._chain_end,
+                    torch.from_numpy(indexes).to(rows.device))
+                rows = rows.view_as(rows)  # A hook of SelectRows would run for later lookups too.
+            if len(self._hooks) > 1:
+                rows = self._check_passes(rows)
+            return rows.float().cpu(), indexes
+
+    def _get_sorted_index(self) -> tuple[Keys, NDArray[np.int64]]:
+        if self._sorted_index is None:
+            order = np.argsort(self.keys)
+            self._sorted_index = self.keys[order], order
+        return self._sorted_index
+
+    def _find_indexes(self, keys: Keys) -> NDArray[np.int64]:
         """Returns the row of each key, or -1."""
         if keys is self.keys:
             return np.arange(len(keys))
         if len(self.keys) == 0:
             return np.full(len(keys), -1)
-        order = np.argsort(self.keys, kind="stable")
-        indexes = order.take(np.searchsorted(self.keys[order], keys), mode="clip")
-        return np.where(self.keys[indexes] == keys, indexes, -1)
+        sorted_keys, indexes = self._get_sorted_index()
+        positions = np.minimum(np.searchsorted(sorted_keys, keys), len(indexes) - 1)
+        return np.where(sorted_keys[positions] == keys, indexes[positions], -1)
 
-    def read_rows(self, keys: Keys, pull_rows: Callable[[Keys], Values]) -> torch.Tensor:
-        """Returns the rows of keys without a gradient, and adds none to the parameter."""
-        indexes = self.find_indexes(keys)
-        is_new = indexes < 0
-        if is_new.all():
-            return torch.from_numpy(pull_rows(keys))
-        rows = self.parameter.detach()[indexes].to("cpu", torch.float32)
-        if is_new.any():
-            rows[is_new] = torch.from_numpy(pull_rows(keys[is_new]))
-        return rows
-
-    def track_rows(self, keys: Keys, pull_rows: Callable[[Keys], Values]) -> torch.Tensor:
-        """Returns the rows of distinct keys as a function of the parameter, which gets new ones."""
-        with self._lock:
-            indexes = self.find_indexes(keys)
-            is_new = indexes < 0
-            start, end = len(self.keys), len(self.keys) + np.count_nonzero(is_new)
-            if end > len(self.parameter):
-                self._grow_parameter(2 * end)
-            if end > start:
-                self.parameter.data[start:end] = torch.from_numpy(pull_rows(keys[is_new]))
-                self.keys = np.concatenate([self.keys, keys[is_new]])
-                indexes[is_new] = np.arange(start, end)
-            rows = self._view_parameter()
-            if keys is not self.keys or end < len(rows):
-                rows = rows.index_select(0, torch.from_numpy(indexes).to(rows.device))
-            return (self._check_passes(rows) if len(self._hooks) > 1 else rows).float().cpu()
+    def _append_rows(self, keys: Keys, values: Values) -> NDArray[np.int64]:
+        """Returns the indexes of the new rows."""
+        start, end = len(self.keys), len(self.keys) + len(keys)
+        if end > len(self.parameter):
+            self._grow_parameter(max(end + end // 4, 2 * len(self.parameter)))
+        self.parameter.data[start:end] = torch.from_numpy(values)
+        if self._sorted_index is not None:
+            sorted_keys, indexes = self._sorted_index
+            order = np.argsort(keys)
+            positions = np.searchsorted(sorted_keys, keys[order])
+            self._sorted_index = (np.insert(sorted_keys, positions, keys[order]),
+                                  np.insert(indexes, positions, start + order))
+        self.keys = np.concatenate([self.keys, keys])
+        return np.arange(start, end)
 
     def _replace_values(self, values: torch.Tensor) -> None:
         # After a change of dtype, as in Module.to, autograd creates a new accumulator.
         self.parameter.data = values.new_empty(0, dtype=torch.complex64)
         self.parameter.data = values
+        self._chain_end = None
 
     def _grow_parameter(self, row_count: int) -> None:
         self._view_parameter()  # A penalty may have used the parameter before any lookup.
@@ -110,6 +158,7 @@ class UnitRows:
             raise Error(f"backward() reaches rows of table {self._table!r} after their train_unit "
                         "has ended; call it inside that block")
         self._lock.acquire()
+        self._chain_end = None  # Later passes need not traverse the lookups of this one.
         if gradients[0] is not None and len(gradients[0]) < len(self.parameter):
             gradients[0].data = pad_rows(gradients[0], len(self.parameter))
 

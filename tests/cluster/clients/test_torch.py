@@ -133,3 +133,25 @@ def test_default_units_suit_batch_normalization(tmp_path, row_count, order):
                    process_unit, [f"--order={order}"])
     assert sum(row_counts) == row_count
     assert min(row_counts) >= min(row_count, 16)
+
+
+def test_batch_normalization_accepts_a_unit_of_one_long_row(tmp_path):
+    data_path = tmp_path / "clicks.csv"
+    data_path.write_text("click,item\n" + "".join(
+        f"{index % 2},{'i' * (20_000 if index in (200, 201) else 5)}\n" for index in range(400)))
+    norm = torch.nn.BatchNorm1d(2)
+    network = torch.nn.Sequential(spotps_torch.FieldEmbedding("factors", 2), torch.nn.Flatten(),
+                                  spotps_torch.Dense("dense", norm))
+    row_counts = []
+
+    def process_unit(unit):
+        row_counts.append(len(unit.examples))
+        with spotps_torch.train_unit(network, unit):
+            network(unit.examples).sum().backward()
+        assert norm.training and network[0].table_rows.grad is not None
+
+    model, _ = run_custom_job(spotps.Job(spotps_torch.make_tables(network), data=data_path),
+                              tmp_path / "out", process_unit, ["--order=time"])
+    spotps_torch.attach_model(network, model)
+    assert sum(row_counts) == 400 and 1 in row_counts
+    assert norm.num_batches_tracked == len(row_counts) - row_counts.count(1)
