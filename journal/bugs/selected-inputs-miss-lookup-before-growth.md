@@ -12,4 +12,6 @@ runs no node that could refuse. `torch.autograd.grad` raises unless `allow_unuse
 
 Plain `backward()` is not affected, nor is a later lookup under `torch.no_grad()`.
 
+[The review](../review-of-clients-0.5.0.md#the-gap-that-remains) lists the fixes that were considered. Each breaks more programs than it helps.
+
 **Cost:** none.

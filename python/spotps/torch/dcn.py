@@ -82,9 +82,10 @@ class DcnNetwork(torch.nn.Module):
 
 
 def load_network(model: Model | str | os.PathLike[str]) -> DcnNetwork:
-    """Returns a module that gives a dcn model's predictions for read_examples(data, model).
+    """Returns a module that gives a dcn model's predictions for the rows of read_examples.
 
-    model may be a location. Raises ValueError for another type of model.
+    model may be a location, though read_examples needs a Model.
+    Raises ValueError for another type of model.
     """
     network = DcnNetwork(model if isinstance(model, Model) else Model(model))
     network.eval()

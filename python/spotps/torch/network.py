@@ -28,8 +28,8 @@ def check_parameters_are_stored(network: torch.nn.Module, modules: list[TableMod
                              "spotps.torch.Dense, or set its requires_grad to False")
     row_ids = [id(getattr(module, ROWS_NAME)) for module in modules if hasattr(module, ROWS_NAME)]
     if len(set(row_ids)) < len(row_ids):
-        raise ValueError(f"two embeddings share the parameter {ROWS_NAME!r}; to share rows, use one "
-                         "module twice, or give both modules the same table")
+        raise ValueError(f"two embeddings share the parameter {ROWS_NAME!r}; to share rows, use "
+                         "one module twice, or give both modules the same table")
     tables = [module.table for module in modules]
     for module in dense_modules:
         if tables.count(module.table) > 1:

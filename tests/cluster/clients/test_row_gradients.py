@@ -26,9 +26,8 @@ def few_spare_rows(monkeypatch):
     monkeypatch.setattr(spotps_torch.embedding, "SPARE_VALUE_COUNT", 0)
 
 
-def run_unit(network, output_directory, process_unit, **job_options):
-    job = spotps.Job(spotps_torch.make_tables(network), 1,
-                     **(job_options or {"clock_count": 1}))
+def run_unit(network, output_directory, process_unit):
+    job = spotps.Job(spotps_torch.make_tables(network), 1, 1)
     return run_custom_job(job, output_directory, process_unit)[0]
 
 
@@ -326,7 +325,7 @@ def test_field_embedding_pushes_the_clipped_gradient_of_all_its_uses(tmp_path):
             compute_loss(network, (network.table_rows + 0).norm(), unit.examples).backward()
             torch.nn.utils.clip_grad_norm_(network.parameters(), 10)
 
-    table = run_unit(network, tmp_path / "out", process_unit,
-                     data="synthetic:rows=20,real_values")["rows"]
+    job = spotps.Job(spotps_torch.make_tables(network), data="synthetic:rows=20,real_values")
+    table = run_custom_job(job, tmp_path / "out", process_unit, ["--unit-size=20"])[0]["rows"]
     assert table.keys.tolist() == list(expected_rows)
     np.testing.assert_allclose(table.values, list(expected_rows.values()), atol=1e-5)
