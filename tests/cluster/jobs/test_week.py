@@ -144,9 +144,12 @@ def test_each_night_publishes_the_right_model_or_names_the_cause(week, tmp_path)
     assert 'column "ad"' in week.run_night(WEDNESDAY, 1)
     assert week.read_json(WEDNESDAY, "model/model.json") is None
 
-    for change_columns in (shuffle_labels, shuffle_half_of_labels, lose_half_of_clicks):
+    regression_text = f"worse than {get_model_url(TUESDAY)}"
+    for change_columns, expected_cause in [(shuffle_labels, "the labels of --data are unrelated"),
+                                           (shuffle_half_of_labels, regression_text),
+                                           (lose_half_of_clicks, regression_text)]:
         week.write_day(THURSDAY, change_columns=change_columns)
-        assert f"worse than {get_model_url(TUESDAY)}" in week.run_night(THURSDAY, 3)
+        assert expected_cause in week.run_night(THURSDAY, 3)
         assert week.read_json(THURSDAY, "model/model.json") is None
 
     week.write_day(FRIDAY, hours=range(23))
