@@ -40,11 +40,12 @@ py::tuple map_dcn_features(const std::string& serialized_settings, const Example
     raise_if_error({ErrorCode::kInvalidArgument, "cannot parse the settings of the dcn model"});
   }
   std::vector<float> clamped_values;
-  const data::ExampleBatch batch =
-      models::ValueRanges(settings.value_ranges())
-          .clamp_batch(
-              {.keys = examples.keys, .values = examples.values, .fields = examples.fields},
-              clamped_values);
+  const data::ExampleBatch batch = models::ValueRanges(settings.value_ranges())
+                                       .clamp_batch({.row_offsets = examples.offsets,
+                                                     .keys = examples.keys,
+                                                     .values = examples.values,
+                                                     .fields = examples.fields},
+                                                    clamped_values);
   models::dcn::FeatureMapper::Buffers buffers;
   models::dcn::FeatureMapper(settings.dcn()).map_batch(batch, buffers);
   return py::make_tuple(make_array<uint32_t>(buffers.fields), make_array<float>(buffers.values));

@@ -19,6 +19,24 @@ float compress_value(float value) {
                             kAsinhOfOne);
 }
 
+// A field with more than kMaxSummedCount features is that many times their mean, so that no row's
+// input is far beyond the others'.
+void limit_field_sums(std::span<const uint32_t> row_offsets, FeatureMapper::Buffers& buffers) {
+  constexpr uint32_t kMaxSummedCount = 4;
+  uint32_t* const sizes = buffers.field_sizes.data();
+  for (size_t row = 0; row + 1 < row_offsets.size(); ++row) {
+    const auto fields = std::span(buffers.fields)
+                            .subspan(row_offsets[row], row_offsets[row + 1] - row_offsets[row]);
+    uint32_t max_size = 0;
+    for (const uint32_t field : fields) max_size = std::max(max_size, ++sizes[field]);
+    for (size_t index = 0; max_size > kMaxSummedCount && index < fields.size(); ++index) {
+      buffers.values[row_offsets[row] + index] *=
+          std::min(float{kMaxSummedCount} / static_cast<float>(sizes[fields[index]]), 1.0F);
+    }
+    for (const uint32_t field : fields) sizes[field] = 0;
+  }
+}
+
 }  // namespace
 
 FeatureMapper::FeatureMapper(const pb::DcnSettings& settings)
@@ -54,9 +72,14 @@ data::ExampleBatch FeatureMapper::map_batch(data::ExampleBatch batch, Buffers& b
     }
   }
   for (size_t offset = 0; offset < feature_count; ++offset) {
-    const uint32_t field = find_field(batch, offset);
-    buffers.fields[offset] = field < field_count_ ? field : 0;
-    if (field >= field_count_) buffers.values[offset] = 0;
+    buffers.fields[offset] = std::min(find_field(batch, offset), field_count_);
+  }
+  buffers.field_sizes.resize(field_count_ + 1);
+  limit_field_sums(batch.row_offsets, buffers);
+  for (size_t offset = 0; offset < feature_count; ++offset) {
+    if (buffers.fields[offset] < field_count_) continue;
+    buffers.fields[offset] = 0;
+    buffers.values[offset] = 0;
   }
   if (field_source_ == pb::FIELDS_FROM_INPUT && batch.fields.size() != feature_count) {
     std::ranges::fill(buffers.values, NAN);

@@ -17,6 +17,7 @@ class FeatureMapper {
   struct Buffers {
     std::vector<uint32_t> fields;
     std::vector<float> values;
+    std::vector<uint32_t> field_sizes;  // Of one row; zeros between rows.
   };
 
   // Requires valid settings.

@@ -64,9 +64,10 @@ def test_pytorch_module_has_the_same_predictions(tmp_path, cross_layer_count):
     arguments = clicks.arguments
     arguments[arguments.index("--cross-layers") + 1] = cross_layer_count
     job = FinishedJob(tmp_path / "out", *arguments)
-    # With unknown keys, and prices beyond the trained ones.
+    # With unknown keys, long lists, and prices beyond the trained ones.
     path = write_csv(tmp_path / "new.csv", clicks.held_out | {
-        "user": clicks.held_out["user"] + 2, "price": clicks.held_out["price"] * 10})
+        "user": clicks.held_out["user"] + 2, "price": clicks.held_out["price"] * 10,
+        "tags": ["|".join([tags] * 3) for tags in clicks.held_out["tags"]]})
     network = pickle.loads(pickle.dumps(spotps_torch.load_network(job.model_directory)))
     predictions = [network(examples).detach().numpy() for examples
                    in spotps.read_examples(path, spotps.load_model(job.model_directory))]
@@ -119,6 +120,7 @@ def test_outliers_and_a_changed_unit_do_not_spoil_the_model(tmp_path):
     clicks = Clicks(tmp_path)
     columns = draw_rows(20_000, 1)[0] | {"weight": np.ones(20_000)}
     columns["price"][15_000] = 1e18
+    columns["tags"][16_000] = "|".join(["t1"] * 20_000)
     columns["weight"][17_000] = 1e15
     write_csv(clicks.training_path, columns)
     write_csv(clicks.held_out_path, clicks.held_out | {"weight": np.ones(5000)})

@@ -343,5 +343,15 @@ TEST(DcnFeatureMapperTest, ScalesAndCompressesValuesAndDropsUnknownFields) {
   EXPECT_THAT(buffers.fields, ElementsAre(2, 2, 3, 3, 4));
 }
 
+TEST(DcnFeatureMapperTest, AveragesOnlyTheLongListsOfEachRow) {
+  const uint32_t row_offsets[] = {0, 9, 9, 13};
+  const uint32_t fields[] = {1, 1, 1, 1, 0, 1, 1, 1, 1, 1, 1, 1, 1};
+  const uint64_t keys[std::size(fields)] = {};
+  FeatureMapper::Buffers buffers;
+  FeatureMapper(make_settings(4, 0, {4}))
+      .map_batch({.row_offsets = row_offsets, .keys = keys, .fields = fields}, buffers);
+  EXPECT_THAT(buffers.values, ElementsAre(0.5, 0.5, 0.5, 0.5, 1, 0.5, 0.5, 0.5, 0.5, 1, 1, 1, 1));
+}
+
 }  // namespace
 }  // namespace spotps::models::dcn
