@@ -6,19 +6,31 @@
 
 namespace spotps::models::dcn {
 
-#define SPOTPS_FOR_EACH_ONEDNN_FUNCTION(APPLY)                                           \
-  APPLY(engine_create)                                                                   \
-  APPLY(engine_destroy)                                                                  \
-  APPLY(matmul_desc_init)                                                                \
-  APPLY(memory_create) APPLY(memory_desc_get_size) APPLY(memory_desc_init_by_tag)        \
-      APPLY(memory_destroy) APPLY(memory_set_data_handle) APPLY(post_ops_append_sum)     \
-          APPLY(post_ops_create) APPLY(post_ops_destroy) APPLY(primitive_attr_create)    \
-              APPLY(primitive_attr_destroy) APPLY(primitive_attr_set_post_ops)           \
-                  APPLY(primitive_attr_set_scratchpad_mode) APPLY(primitive_create)      \
-                      APPLY(primitive_desc_create) APPLY(primitive_desc_destroy)         \
-                          APPLY(primitive_desc_query_md) APPLY(primitive_destroy)        \
-                              APPLY(primitive_execute) APPLY(sgemm) APPLY(stream_create) \
-                                  APPLY(stream_destroy)
+#define SPOTPS_FOR_EACH_ONEDNN_FUNCTION(APPLY) \
+  APPLY(engine_create)                         \
+  APPLY(engine_destroy)                        \
+  APPLY(matmul_desc_init)                      \
+  APPLY(memory_create)                         \
+  APPLY(memory_desc_get_size)                  \
+  APPLY(memory_desc_init_by_tag)               \
+  APPLY(memory_destroy)                        \
+  APPLY(memory_set_data_handle)                \
+  APPLY(post_ops_append_sum)                   \
+  APPLY(post_ops_create)                       \
+  APPLY(post_ops_destroy)                      \
+  APPLY(primitive_attr_create)                 \
+  APPLY(primitive_attr_destroy)                \
+  APPLY(primitive_attr_set_post_ops)           \
+  APPLY(primitive_attr_set_scratchpad_mode)    \
+  APPLY(primitive_create)                      \
+  APPLY(primitive_desc_create)                 \
+  APPLY(primitive_desc_destroy)                \
+  APPLY(primitive_desc_query_md)               \
+  APPLY(primitive_destroy)                     \
+  APPLY(primitive_execute)                     \
+  APPLY(sgemm)                                 \
+  APPLY(stream_create)                         \
+  APPLY(stream_destroy)
 
 // oneDNN's functions, without their dnnl_ prefix. The library is loaded at first use, because it
 // has 40 MB and only dcn needs it.
