@@ -27,8 +27,9 @@ STOP_TIMEOUT_SECONDS = 30
 class Table:
     """A sparse table of 64-bit keys, each with `dimension` values.
 
-    dtype is "float32" or "int64". optimizer is "add", "sgd", "adagrad", "damped-adagrad", "ftrl",
-    "muon" or "adam". options are those of `--table`, such as learning_rate and initial_stddev.
+    dtype is "float32" or "int64". optimizer is "add", "sgd", "adagrad", "rowwise-adagrad",
+    "damped-adagrad", "ftrl", "muon" or "adam". options are those of `--table`, such as
+    learning_rate, initial_stddev and storage.
     """
 
     name: str

@@ -49,6 +49,9 @@ RowLayout make_row_layout(const pb::TableSpec& spec) {
   layout.metadata_offset = layout.state_offset + layout.state_count * sizeof(float);
   static_assert(sizeof(RowMetadata) <= sizeof(float));
   layout.row_bytes = layout.metadata_offset + (layout.has_metadata ? layout.value_bytes : 0);
+  layout.is_narrow = spec.bfloat16_storage();
+  layout.server_row_bytes =
+      layout.row_bytes - (layout.is_narrow ? layout.dimension / 2 * sizeof(float) : 0);
 
   layout.wire_value_bytes = spec.bfloat16_wire() ? sizeof(uint16_t) : layout.value_bytes;
   layout.push_dimension = layout.dimension + (has_admission ? 1 : 0);

@@ -17,6 +17,8 @@ namespace spotps::protocol {
 namespace {
 
 constexpr size_t kMaxTableNameLength = 64;
+// OPTIMIZER_ADAGRAD with shares_accumulator.
+constexpr std::string_view kRowwiseAdagrad = "rowwise-adagrad";
 
 struct OptimizerDescription {
   pb::OptimizerKind kind;
@@ -168,6 +170,11 @@ Status validate_fields(const pb::TableSpec& spec) {
     if (spec.admission_count() > 1) return reject("admission_count requires type float32");
     if (spec.has_intercept()) return reject("an intercept requires type float32");
   }
+  if (spec.bfloat16_storage() &&
+      (spec.value_type() == pb::INT64 || is_windowed(spec.optimizer()))) {
+    return reject(
+        "storage=bfloat16 requires type float32 and an optimizer other than muon and adam");
+  }
   if (!std::isfinite(spec.intercept().initial_value())) {
     return reject("the intercept's initial_value is {}", spec.intercept().initial_value());
   }
@@ -192,6 +199,10 @@ Status apply_option(const std::string& option, pb::TableSpec& spec) {
     spec.set_bfloat16_wire(true);
     return {};
   }
+  if (option == "storage=bfloat16") {
+    spec.set_bfloat16_storage(true);
+    return {};
+  }
   if (name == "expiry_runs" || name == "admission_count") {
     uint32_t count = 0;
     if (!absl::SimpleAtoi(value, &count)) {
@@ -211,7 +222,8 @@ Status apply_option(const std::string& option, pb::TableSpec& spec) {
   }
   return reject(
       "option \"{}\" is unknown; expected learning_rate, initial_accumulator, damping, l1, l2, "
-      "weight_decay, initial_stddev, admission_count, expiry_runs or wire=bfloat16",
+      "weight_decay, initial_stddev, admission_count, expiry_runs, wire=bfloat16 or "
+      "storage=bfloat16",
       option);
 }
 
@@ -229,9 +241,13 @@ Status parse_fields(const std::vector<std::string>& fields, pb::TableSpec& spec)
     return reject("dimension is \"{}\"; expected 1 to {}", fields[2], kMaxTableDimension);
   }
   spec.set_dimension(dimension);
-  ASSIGN_OR_RETURN(const pb::OptimizerKind optimizer, parse_optimizer_name(fields[3]));
-  spec.set_optimizer(optimizer);
+  const bool is_rowwise = fields[3] == kRowwiseAdagrad;
+  const Result<pb::OptimizerKind> optimizer =
+      parse_optimizer_name(is_rowwise ? "adagrad" : fields[3]);
+  if (!optimizer.ok()) return reject("{}, {}", optimizer.status().message(), kRowwiseAdagrad);
+  spec.set_optimizer(*optimizer);
   *spec.add_column_groups() = make_default_group(spec);
+  spec.mutable_column_groups(0)->set_shares_accumulator(is_rowwise);
   for (size_t index = kRequiredFieldCount; index < fields.size(); ++index) {
     RETURN_IF_ERROR(apply_option(fields[index], spec));
   }

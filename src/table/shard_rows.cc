@@ -5,6 +5,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "table/narrow_rows.h"
 #include "table/part_format.h"
 #include "table/sweep.h"
 
@@ -43,6 +44,48 @@ void assign_rows(const protocol::Block& block, size_t first_index,
   }
 }
 
+// Widened copies of narrow rows, in batches that stay in the cache.
+class WideRows {
+ public:
+  WideRows(const protocol::RowLayout& layout, size_t row_count)
+      : layout_(layout),
+        batch_size_(std::min(std::max<size_t>(kMaxBatchBytes / layout.row_bytes, 1), row_count)),
+        buffer_(batch_size_ * layout.row_bytes) {}
+
+  size_t get_batch_size() const { return batch_size_; }
+
+  // Takes at most get_batch_size rows. An absent row stays nullptr.
+  std::span<std::byte* const> widen_rows(std::span<std::byte* const> narrow_rows) {
+    for (size_t index = 0; index < narrow_rows.size(); ++index) {
+      rows_[index] =
+          narrow_rows[index] == nullptr ? nullptr : buffer_.data() + index * layout_.row_bytes;
+      if (rows_[index] != nullptr) widen_row(layout_, narrow_rows[index], rows_[index]);
+    }
+    return {rows_.data(), narrow_rows.size()};
+  }
+
+ private:
+  static constexpr size_t kMaxBatchBytes = size_t{64} << 10;
+
+  const protocol::RowLayout& layout_;
+  const size_t batch_size_;
+  const base::Buffer buffer_;
+  std::array<std::byte*, RowTable::kMaxBatchSize> rows_;
+};
+
+base::Buffer widen_packed_rows(const protocol::RowLayout& layout,
+                               std::span<const std::byte> packed_rows) {
+  const size_t stride = kKeyBytes + layout.server_row_bytes;
+  base::Buffer output(packed_rows.size() / stride * get_record_bytes(layout));
+  for (std::byte* record = output.data(); !packed_rows.empty();
+       record += get_record_bytes(layout)) {
+    std::memcpy(record, packed_rows.data(), kKeyBytes);
+    widen_row(layout, &packed_rows[kKeyBytes], record + kKeyBytes);
+    packed_rows = packed_rows.subspan(stride);
+  }
+  return output;
+}
+
 }  // namespace
 
 ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt)
@@ -72,11 +115,19 @@ void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
   } else {
     std::fill_n(rows.begin(), hashes.size(), nullptr);
   }
-  schema_.read_rows(block, first_index, hashes, {rows.data(), hashes.size()}, block_reply);
+  const protocol::RowLayout& layout = schema_.get_kernel(block.table).get_layout();
+  if (!layout.is_narrow)
+    return schema_.read_rows(block, first_index, hashes, {rows.data(), hashes.size()}, block_reply);
+  WideRows wide(layout, hashes.size());
+  for (size_t offset = 0; offset < hashes.size(); offset += wide.get_batch_size()) {
+    const size_t count = std::min(wide.get_batch_size(), hashes.size() - offset);
+    schema_.read_rows(block, first_index + offset, hashes.subspan(offset, count),
+                      wide.widen_rows({&rows[offset], count}), block_reply);
+  }
 }
 
 ShardRows::Table& ShardRows::get_or_create_table(uint32_t table) {
-  const size_t row_bytes = schema_.get_kernel(table).get_layout().row_bytes;
+  const size_t row_bytes = schema_.get_kernel(table).get_layout().server_row_bytes;
   return tables_.try_emplace(table, *pool_, row_bytes, salt_).first->second;
 }
 
@@ -91,11 +142,39 @@ void ShardRows::modify_rows(uint32_t table, std::span<const uint64_t> hashes,
   target.window_hashes.insert(hashes.begin(), hashes.end());
 }
 
+void ShardRows::modify_wide_rows(uint32_t table, std::span<const uint64_t> hashes,
+                                 uint64_t rounding_seed,
+                                 absl::FunctionRef<void(const RowBatch&)> modify_batch) {
+  const protocol::RowLayout& layout = schema_.get_kernel(table).get_layout();
+  if (!layout.is_narrow) return modify_rows(table, hashes, modify_batch);
+  WideRows wide(layout, std::min(hashes.size(), RowTable::kMaxBatchSize));
+  const uint64_t table_seed = base::mix64(rounding_seed + table);
+  std::array<uint16_t, RowTable::kMaxBatchSize> new_indexes;
+  modify_rows(table, hashes, [&](const RowBatch& batch) {
+    auto new_index = batch.new_indexes.begin();
+    for (size_t offset = 0; offset < batch.rows.size(); offset += wide.get_batch_size()) {
+      const size_t count = std::min(wide.get_batch_size(), batch.rows.size() - offset);
+      size_t new_count = 0;
+      for (; new_index != batch.new_indexes.end() && *new_index < offset + count; ++new_index)
+        new_indexes[new_count++] = *new_index - offset;
+      const RowBatch part{batch.first_index + offset,
+                          batch.hashes.subspan(offset, count),
+                          wide.widen_rows(batch.rows.subspan(offset, count)),
+                          {new_indexes.data(), new_count}};
+      modify_batch(part);
+      for (size_t index = 0; index < count; ++index) {
+        narrow_row(layout, part.rows[index], table_seed ^ part.hashes[index],
+                   batch.rows[offset + index]);
+      }
+    }
+  });
+}
+
 void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
                            std::span<const uint64_t> hashes, float staleness_fraction,
-                           uint8_t admission_epoch) {
+                           uint8_t admission_epoch, uint64_t rounding_seed) {
   const RowKernel& kernel = schema_.get_kernel(block.table);
-  modify_rows(block.table, hashes, [&](const RowBatch& batch) {
+  modify_wide_rows(block.table, hashes, rounding_seed, [&](const RowBatch& batch) {
     if (protocol::is_assignment(block.operation)) {
       return assign_rows(block, first_index + batch.first_index, kernel.get_layout(),
                          schema_.get_rule_version(), batch);
@@ -122,14 +201,19 @@ void ShardRows::close_window(int64_t previous_window_number, int64_t window_numb
   }
 }
 
-Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows) {
+Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows,
+                                     RowFormat format) {
   if (packed_rows.empty()) return {};
-  if (table >= schema_.get_table_count() ||
-      packed_rows.size() % get_or_create_table(table).get_packed_row_bytes() != 0) {
+  size_t stride = 0;
+  if (table < schema_.get_table_count()) {
+    const protocol::RowLayout& layout = schema_.get_kernel(table).get_layout();
+    stride =
+        kKeyBytes + (format == RowFormat::kServer ? layout.server_row_bytes : layout.row_bytes);
+  }
+  if (stride == 0 || packed_rows.size() % stride != 0) {
     return make_error(ErrorCode::kDataLoss, "{} bytes are not whole rows of table {}",
                       packed_rows.size(), table);
   }
-  const size_t stride = tables_.at(table).get_packed_row_bytes();
   std::vector<uint64_t> hashes(packed_rows.size() / stride);
   for (size_t index = 0; index < hashes.size(); ++index) {
     hashes[index] = protocol::hash_key(load_unaligned<uint64_t>(&packed_rows[index * stride]));
@@ -140,12 +224,14 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
     std::ranges::stable_sort(order, {}, [&](size_t index) { return hashes[index]; });
     std::ranges::sort(hashes);
   }
-  modify_rows(table, hashes, [&](const RowBatch& batch) {
+  const auto copy_batch = [&](const RowBatch& batch) {
     for (size_t index = 0; index < batch.rows.size(); ++index) {
       copy_row(&packed_rows[order[batch.first_index + index] * stride + kKeyBytes],
                stride - kKeyBytes, batch.rows[index]);
     }
-  });
+  };
+  format == RowFormat::kServer ? modify_rows(table, hashes, copy_batch)
+                               : modify_wide_rows(table, hashes, /*rounding_seed=*/0, copy_batch);
   return {};
 }
 
@@ -168,7 +254,10 @@ std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table,
     }
     keys = keys.subspan(key_count);
   }
-  return packed_rows;
+  const protocol::RowLayout& layout = schema_.get_kernel(table).get_layout();
+  if (!layout.is_narrow) return packed_rows;
+  const base::Buffer wide_rows = widen_packed_rows(layout, packed_rows);
+  return {wide_rows.span().begin(), wide_rows.span().end()};
 }
 
 std::vector<uint64_t> ShardRows::get_row_counts() const {
@@ -197,8 +286,11 @@ uint64_t ShardRows::get_memory_bytes() const {
   return bytes;
 }
 
-ShardSnapshot::ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes)
-    : rows_(std::move(rows)), chunk_bytes_(chunk_bytes), row_counts_(rows_->get_row_counts()) {
+ShardSnapshot::ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes, RowFormat format)
+    : rows_(std::move(rows)),
+      chunk_bytes_(chunk_bytes),
+      format_(format),
+      row_counts_(rows_->get_row_counts()) {
   for (auto& [index, table] : rows_->tables_) {
     table.snapshots.push_back(
         &unfinished_tables_.emplace_back(index, table, *rows_->pool_).snapshot);
@@ -214,8 +306,13 @@ ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
   Chunk chunk;
   if (!unfinished_tables_.empty()) {
     chunk.table = unfinished_tables_.front().table;
-    chunk.packed_row_bytes = rows_->tables_.at(chunk.table).get_packed_row_bytes();
-    chunk.packed_rows = unfinished_tables_.front().snapshot.read_chunk(chunk_bytes_);
+    const protocol::RowLayout& layout = rows_->schema_.get_kernel(chunk.table).get_layout();
+    const size_t server_bytes = kKeyBytes + layout.server_row_bytes;
+    const bool widens_rows = layout.is_narrow && format_ == RowFormat::kLayout;
+    chunk.packed_row_bytes = widens_rows ? get_record_bytes(layout) : server_bytes;
+    chunk.packed_rows = unfinished_tables_.front().snapshot.read_chunk(
+        chunk_bytes_ / chunk.packed_row_bytes * server_bytes);
+    if (widens_rows) chunk.packed_rows = widen_packed_rows(layout, chunk.packed_rows.span());
     drop_finished_tables();
   }
   chunk.is_last = unfinished_tables_.empty();

@@ -13,6 +13,9 @@
 
 namespace spotps::table {
 
+// The format of packed rows. The two differ only for a table with narrow rows.
+enum class RowFormat { kLayout, kServer };
+
 // One shard's rows in all tables of the job. Not thread-safe.
 class ShardRows {
  public:
@@ -30,7 +33,7 @@ class ShardRows {
                  std::byte* block_reply) const;
   void write_rows(const protocol::Block& block, size_t first_index,
                   std::span<const uint64_t> hashes, float staleness_fraction,
-                  uint8_t admission_epoch);
+                  uint8_t admission_epoch, uint64_t rounding_seed);
 
   // Takes the step of the windowed optimizers for a log batch that advances window_number.
   void close_window(int64_t previous_window_number, int64_t window_number);
@@ -38,14 +41,15 @@ class ShardRows {
 
   // Assigns packed (key, row) pairs, which is fastest in order of hash. Returns kDataLoss if table
   // or the size is invalid.
-  Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows);
+  Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows,
+                            RowFormat format = RowFormat::kLayout);
 
   // Returns the packed (key, row) pairs of those keys that have a row.
   std::vector<std::byte> copy_packed_rows(uint32_t table, std::span<const uint64_t> keys) const;
 
   std::vector<uint64_t> get_row_counts() const;
   uint64_t count_rows() const;
-  uint64_t get_packed_bytes() const;
+  uint64_t get_packed_bytes() const;  // In RowFormat::kServer.
   uint64_t get_memory_bytes() const;
 
  private:
@@ -62,6 +66,9 @@ class ShardRows {
   Table& get_or_create_table(uint32_t table);
   void modify_rows(uint32_t table, std::span<const uint64_t> hashes,
                    absl::FunctionRef<void(const RowBatch&)> modify_batch);
+  // Passes the rows in RowFormat::kLayout.
+  void modify_wide_rows(uint32_t table, std::span<const uint64_t> hashes, uint64_t rounding_seed,
+                        absl::FunctionRef<void(const RowBatch&)> modify_batch);
 
   const TableSchema& schema_;
   std::shared_ptr<MemoryPool> pool_;
@@ -81,7 +88,8 @@ class ShardSnapshot {
     size_t packed_row_bytes = 0;
   };
 
-  ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes);
+  ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes,
+                RowFormat format = RowFormat::kLayout);
   ShardSnapshot(const ShardSnapshot&) = delete;
   ShardSnapshot& operator=(const ShardSnapshot&) = delete;
   ~ShardSnapshot();
@@ -109,6 +117,7 @@ class ShardSnapshot {
 
   const std::shared_ptr<ShardRows> rows_;
   const size_t chunk_bytes_;
+  const RowFormat format_;
   const std::vector<uint64_t> row_counts_;
   std::deque<UnfinishedTable> unfinished_tables_;
 };

@@ -33,13 +33,13 @@ void Sweep::add_read(const protocol::Slice& slice, std::byte* output) {
 }
 
 void Sweep::add_update(const protocol::Slice& slice, float staleness_fraction,
-                       uint8_t admission_epoch) {
+                       uint8_t admission_epoch, uint64_t rounding_seed) {
   for (const protocol::Block& block : slice.blocks) {
     if (protocol::is_assignment(block.operation)) {
-      assign_rows(block);
+      assign_rows(block, rounding_seed);
     } else {
-      operations_.push_back(
-          {&block, block.make_decoder(), nullptr, staleness_fraction, admission_epoch});
+      operations_.push_back({&block, block.make_decoder(), nullptr, staleness_fraction,
+                             admission_epoch, rounding_seed});
       key_count_ += block.key_count;
     }
   }
@@ -79,18 +79,18 @@ void Sweep::advance_operation(BlockOperation& operation, uint64_t max_hash) {
       rows_.read_rows(block, first_index, hashes, operation.reply);
     } else {
       rows_.write_rows(block, first_index, hashes, operation.staleness_fraction,
-                       operation.admission_epoch);
+                       operation.admission_epoch, operation.rounding_seed);
     }
   }
 }
 
-void Sweep::assign_rows(const protocol::Block& block) {
+void Sweep::assign_rows(const protocol::Block& block, uint64_t rounding_seed) {
   finish();
   std::vector<uint64_t> buffer(std::min<size_t>(block.key_count, kAssignmentBatchSize));
   for (protocol::HashDecoder decoder = block.make_decoder(); !decoder.is_finished();) {
     const size_t first_index = decoder.get_index();
     rows_.write_rows(block, first_index, decoder.decode_hashes(buffer), /*staleness_fraction=*/0,
-                     /*admission_epoch=*/0);
+                     /*admission_epoch=*/0, rounding_seed);
   }
 }
 

@@ -16,8 +16,9 @@ class Sweep {
   explicit Sweep(ShardRows& rows) : rows_(rows) {}
 
   void add_read(const protocol::Slice& slice, std::byte* output);
+  // rounding_seed differs between commits, and decides how narrow rows are rounded.
   void add_update(const protocol::Slice& slice, float staleness_fraction,
-                  uint8_t admission_epoch = 0);
+                  uint8_t admission_epoch = 0, uint64_t rounding_seed = 0);
   void close_window(int64_t previous_window_number, int64_t window_number);
 
   // Completes the added operations. More may be added afterwards.
@@ -32,9 +33,10 @@ class Sweep {
     std::byte* reply = nullptr;
     float staleness_fraction = 0;
     uint8_t admission_epoch = 0;
+    uint64_t rounding_seed = 0;
   };
 
-  void assign_rows(const protocol::Block& block);
+  void assign_rows(const protocol::Block& block, uint64_t rounding_seed);
   void advance_operation(BlockOperation& operation, uint64_t max_hash);
 
   ShardRows& rows_;

@@ -105,7 +105,7 @@ std::string describe_oversized_initial_model(const pb::JobSpec& spec,
     const auto row_count = spec.initial_row_counts().find(table.name());
     if (row_count == spec.initial_row_counts().end()) continue;
     required_bytes += static_cast<double>(row_count->second) * protocol::kReplicaCount *
-                      (sizeof(uint64_t) + protocol::make_row_layout(table).row_bytes);
+                      (sizeof(uint64_t) + protocol::make_row_layout(table).server_row_bytes);
   }
   double memory_bytes = 0;
   double disk_bytes = 0;

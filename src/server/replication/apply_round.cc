@@ -34,7 +34,8 @@ ApplyRound::ApplyRound(const RetainedLog& log, const StagedUpdates& staged,
     batch.commits.reserve(entry.commits.size());
     for (const LogEntry::Commit& commit : entry.commits) {
       const StageList& stages = staged.get_stages(commit.attempt_id);
-      batch.commits.push_back({stages, commit.staleness_fraction, commit.admission_epoch});
+      batch.commits.push_back(
+          {stages, commit.staleness_fraction, commit.admission_epoch, commit.rounding_seed});
       for (const DurableStage& durable : stages) segments_[durable.segment] = entry.position.index;
       shard_bytes_ += stages.front().stage->byte_count / stages.front().stage->shards.size();
     }
@@ -46,7 +47,7 @@ void ApplyRound::add_to_sweep(size_t shard, table::Sweep& sweep) {
   for (const Batch& batch : batches_) {
     for (const Commit& commit : batch.commits) {
       sweep.add_update(*find_slice(commit.stages, shard), commit.staleness_fraction,
-                       commit.admission_epoch);
+                       commit.admission_epoch, commit.rounding_seed);
     }
     if (batch.window_number > previous_window_number) {
       sweep.close_window(previous_window_number, batch.window_number);

@@ -43,6 +43,7 @@ class ApplyRound final : public SweepTask {
     StageList stages;
     float staleness_fraction = 0;
     uint8_t admission_epoch = 0;
+    uint64_t rounding_seed = 0;
   };
 
   struct Batch {

@@ -1,5 +1,6 @@
 #include "server/replication/retained_log.h"
 
+#include "base/hash.h"
 #include "protocol/training_clocks.h"
 
 namespace spotps::server {
@@ -28,8 +29,10 @@ Result<pb::LogBatch> RetainedLog::append_batch(std::string_view serialized_batch
   for (const pb::LogRecord& record : batch.records()) {
     if (!record.has_unit_committed()) continue;
     const pb::UnitCommitted& commit = record.unit_committed();
+    const uint64_t clock_seed = base::mix64(base::mix64(state_.get_spec().seed()) + commit.clock());
     entry.commits.push_back({commit.attempt_id(), commit.staleness_fraction(),
-                             protocol::get_admission_epoch(state_.get_spec(), commit.clock())});
+                             protocol::get_admission_epoch(state_.get_spec(), commit.clock()),
+                             base::mix64(clock_seed + commit.partition())});
     commit_indexes_[commit.attempt_id()] = batch.index();
   }
   return batch;

@@ -17,6 +17,7 @@ struct LogEntry {
     protocol::AttemptId attempt_id = 0;
     float staleness_fraction = 0;
     uint8_t admission_epoch = 0;
+    uint64_t rounding_seed = 0;  // A function of the job's seed and the first unit.
   };
 
   protocol::LogPosition position;

@@ -72,13 +72,14 @@ ShardExecutor::Sizes ShardExecutor::get_sizes() const {
   return sizes_;
 }
 
-ShardScan::ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> executor)
+ShardScan::ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> executor,
+                     table::RowFormat format)
     : context_(context),
       executor_(std::move(executor)),
       snapshot_(std::make_shared<std::optional<table::ShardSnapshot>>()) {
-  auto take_snapshot = [snapshot = snapshot_, rows = executor_->rows_,
+  auto take_snapshot = [snapshot = snapshot_, rows = executor_->rows_, format,
                         chunk_bytes = context.get_options().snapshot_chunk_bytes](
-                           table::ShardRows&) { snapshot->emplace(rows, chunk_bytes); };
+                           table::ShardRows&) { snapshot->emplace(rows, chunk_bytes, format); };
   executor_->queue_task(std::move(take_snapshot));
 }
 

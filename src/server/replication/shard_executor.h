@@ -82,7 +82,8 @@ class ShardScan {
   using Chunk = table::ShardSnapshot::Chunk;
   using ChunkProcessor = absl::AnyInvocable<void(const table::ShardSnapshot&, const Chunk&)>;
 
-  ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> executor);
+  ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> executor,
+            table::RowFormat format = table::RowFormat::kLayout);
   ShardScan(const ShardScan&) = delete;
   ShardScan& operator=(const ShardScan&) = delete;
   ~ShardScan();

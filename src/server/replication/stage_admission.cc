@@ -27,7 +27,7 @@ StageCost compute_stage_cost(const Stage& stage, const table::TableSchema& schem
   StageCost cost{.payload_bytes = stage.byte_count};
   for (const protocol::Slice& slice : stage.slices) {
     for (const protocol::Block& block : slice.blocks) {
-      const size_t row_bytes = schema.get_kernel(block.table).get_layout().row_bytes;
+      const size_t row_bytes = schema.get_kernel(block.table).get_layout().server_row_bytes;
       cost.growth_bytes += block.key_count * table::RowTable::estimate_row_memory(row_bytes);
     }
   }

@@ -92,7 +92,7 @@ void StorageManager::advance_recovery() {
   continue_replay();
 }
 
-// Checkpoints are due once they release twice their size. That threshold grows with each round, so
+// Checkpoints are due once they release their own size. That threshold grows with each round, so
 // an uninterrupted replay has few. As in a running job, twice the threshold stops the intake.
 bool StorageManager::save_replay_progress() {
   SegmentSet segments;
@@ -105,7 +105,7 @@ bool StorageManager::save_replay_progress() {
   replicas_.get_staged_updates().collect_segments(staged_segments);
   for (const SegmentNumber segment : staged_segments) segments.erase(segment);
   const uint64_t replayed_bytes = wal_.count_closed_bytes(segments);
-  const uint64_t due_bytes = std::max(min_replay_bytes_, 2 * row_bytes);
+  const uint64_t due_bytes = std::max(min_replay_bytes_, row_bytes);
   if (!is_saving_replay_) {
     if (replayed_bytes < due_bytes) return false;
     for (const auto& [shard, replica] : replicas_.get_replicas()) replay_due_shards_.insert(shard);
@@ -443,7 +443,8 @@ void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
   CheckpointWrite& write = checkpoint_writes_[shard];
   write.progress_time = context_.now();
   write.position = replica->get_applied_position();
-  write.scan = std::make_unique<ShardScan>(context_, replica->get_executor());
+  write.scan =
+      std::make_unique<ShardScan>(context_, replica->get_executor(), table::RowFormat::kServer);
   write.replica = std::move(replica);
   if (!idle_writers_.empty()) {
     write.writer = std::move(idle_writers_.back());

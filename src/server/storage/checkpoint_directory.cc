@@ -84,7 +84,7 @@ Result<protocol::LogPosition> CheckpointDirectory::load_checkpoint(protocol::Sha
   while (true) {
     const uint64_t offset = reader.get_offset();
     ASSIGN_OR_RETURN(const auto header, read_header<ChunkHeader>(reader, path, body));
-    const Status status = rows.insert_packed_rows(header.table, body);
+    const Status status = rows.insert_packed_rows(header.table, body, table::RowFormat::kServer);
     if (!status.ok()) return make_corruption_error(path, offset, status.message());
     if (header.is_last != 0) return position;
   }

@@ -1,0 +1,116 @@
+#include "table/narrow_rows.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "protocol/table_spec.h"
+#include "table/sweep.h"
+
+namespace spotps::table {
+namespace {
+
+constexpr uint64_t kKeyCount = 3000;
+
+float round_value(float value, uint64_t seed) {
+  static const protocol::RowLayout kLayout =
+      protocol::make_row_layout(*protocol::parse_table_spec("t:float32:1:add:storage=bfloat16"));
+  std::array<std::byte, 4> narrow = {};
+  narrow_row(kLayout, reinterpret_cast<const std::byte*>(&value), seed, narrow.data());
+  widen_row(kLayout, narrow.data(), reinterpret_cast<std::byte*>(&value));
+  return value;
+}
+
+TEST(NarrowRowsTest, RoundsToANeighborWithoutBias) {
+  constexpr int kSampleCount = 100'000;
+  for (const float sign : {1.0F, -1.0F}) {
+    double sum = 0;
+    for (int seed = 0; seed < kSampleCount; ++seed) {
+      const float value = sign * round_value(sign * 256.25F, seed);
+      ASSERT_TRUE(value == 256 || value == 258) << value;
+      sum += value;
+    }
+    EXPECT_NEAR(sum / kSampleCount, 256.25, 0.01);
+  }
+}
+
+TEST(NarrowRowsTest, KeepsExactValuesAndMakesNoInfinity) {
+  for (int seed = 0; seed < 1000; ++seed) {
+    for (const float value : {0.0F, -1.5F, INFINITY}) ASSERT_EQ(round_value(value, seed), value);
+    ASSERT_TRUE(std::isfinite(round_value(std::numeric_limits<float>::max(), seed)));
+    ASSERT_TRUE(std::isnan(round_value(NAN, seed)));
+  }
+}
+
+// The parameter is the dimension.
+class NarrowTableTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  static pb::JobSpec make_spec() {
+    pb::JobSpec spec;
+    spec.set_shard_count(1);
+    *spec.add_tables() = *protocol::parse_table_spec(
+        fmt::format("t:float32:{}:rowwise-adagrad:storage=bfloat16:initial_stddev=1:expiry_runs=2",
+                    GetParam()));
+    return spec;
+  }
+
+  std::shared_ptr<ShardRows> make_rows() { return std::make_shared<ShardRows>(schema_, pool_, 0); }
+
+  std::shared_ptr<ShardRows> train_rows(bool shares_sweep) {
+    std::vector<uint64_t> keys(kKeyCount);
+    std::iota(keys.begin(), keys.end(), 0);
+    std::ranges::sort(keys, {}, protocol::hash_key);
+    const std::vector<float> gradients(kKeyCount * GetParam(), 0.01F);
+    const protocol::Slice slice =
+        protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys,
+                                                       std::as_bytes(std::span(gradients))))
+            ->front();
+    const auto rows = make_rows();
+    Sweep sweep(*rows);
+    for (uint64_t seed = 0; seed < 5; ++seed) {
+      sweep.add_update(slice, 0, 0, seed);
+      if (!shares_sweep) sweep.finish();
+    }
+    sweep.finish();
+    return rows;
+  }
+
+  static std::string read_rows(const std::shared_ptr<ShardRows>& rows, RowFormat format) {
+    ShardSnapshot snapshot(rows, 10'000, format);
+    std::string bytes;
+    for (ShardSnapshot::Chunk chunk; !chunk.is_last;) {
+      chunk = snapshot.read_chunk();
+      EXPECT_LE(chunk.packed_rows.size(), 10'000);
+      bytes += chunk.packed_rows.view();
+    }
+    return bytes;
+  }
+
+  const TableSchema schema_{make_spec()};
+  const std::shared_ptr<MemoryPool> pool_ = std::make_shared<MemoryPool>(4096);
+};
+
+TEST_P(NarrowTableTest, RowsDoNotDependOnBatching) {
+  EXPECT_TRUE(read_rows(train_rows(true), RowFormat::kServer) ==
+              read_rows(train_rows(false), RowFormat::kServer));
+}
+
+TEST_P(NarrowTableTest, BothFormatsRestoreTheSameRows) {
+  const auto rows = train_rows(true);
+  const std::string expected_bytes = read_rows(rows, RowFormat::kServer);
+  EXPECT_EQ(expected_bytes.size(), kKeyCount * (8 + (GetParam() + 1) / 2 * 4 + 4 + 4));
+  for (const RowFormat format : {RowFormat::kLayout, RowFormat::kServer}) {
+    const std::string bytes = read_rows(rows, format);
+    const auto copy = make_rows();
+    ASSERT_TRUE(copy->insert_packed_rows(0, std::as_bytes(std::span(bytes)), format).ok());
+    EXPECT_TRUE(read_rows(copy, RowFormat::kServer) == expected_bytes);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Dimensions, NarrowTableTest, testing::Values(1, 3, 16, 301));
+
+}  // namespace
+}  // namespace spotps::table
