@@ -34,8 +34,11 @@ all 48 shards on two servers at some time in the first 53 s, which doubles the w
 
 **Failed attempt:** the replay syncs a segment again for each chunk. Without any such sync it took 2.7 and 2.3 s, against 2.2 and 1.7 s.
 
-**Fix:** the replay writes checkpoints and releases the segments that they cover, once those are twice the size of the rows and at least half a segment. It waits for them only
+**Fix:** the replay writes checkpoints and releases the segments that they cover, once those are the size of the rows and at least half a segment. It waits for them only
 if twice as much has been replayed. The threshold then grows fourfold, so an uninterrupted replay has few such rounds. A recovering replica applies no batch beyond the last one
 that a WAL entry has confirmed, so that a restored log cannot enter a checkpoint before the conflict is found.
 
 **Cost:** up to three more rounds of checkpoints in the replay of a full WAL. Kills that are more frequent than the loading of the checkpoints, twice their size in WAL and one such round still stop a job.
+
+`large_updates` ran with its three bounds, two clusters at a time on 4 cores of an overloaded machine. With a first threshold of twice the rows, two bounds passed and the bound 3 stalled for 42 s after
+the resume, while other tests shared those cores. With the present threshold and without those tests all three passed, with stalls of at most 4.1 s. One run each, so the threshold's part in that is not established.
