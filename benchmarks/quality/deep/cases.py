@@ -9,7 +9,8 @@ DAY_NAMES = ("cold", "warm")
 HELD_OUT_ROW_COUNT = 500_000
 GENERATORS = {
     "higher-order": "higher_order,max_cardinality=200000",
-    "rare-drift": "higher_order,ad_log,click_farm,click_rate=0.03",
+    "rare-drift": "higher_order,drift=0.5,click_rate=0.03,max_cardinality=200000",
+    "ad-log": "higher_order,ad_log,click_farm,click_rate=0.03",
     "bursts": "higher_order,cluster_run_length=20000,click_rate=0.1,max_cardinality=200000"}
 
 

@@ -16,6 +16,8 @@ from benchmarks.quality.deep.network import (PRODUCT_DTYPE, Model, Shape, comput
 from benchmarks.quality.deep.training import Trainer, add_rows
 
 NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
+ADAM_STEP_SCALE = 0.1
+ADAM_SECOND_MOMENT_DECAY = 0.99
 WHITENING_ROW_COUNT = 1024
 WHITENING_INTERVAL = 8  # In windows.
 
@@ -30,7 +32,8 @@ class DelayedSettings:
     gradient_bits: int = 32  # Fewer: one scale for each row, and stochastic rounding.
     warmup_fraction: float = 0  # Of the job, for both rates.
 
-    # Muon. A window of a fraction f of all examples takes a step of dense_rate * sqrt(f).
+    # A window of a fraction f of all examples takes a step of dense_rate * sqrt(f).
+    dense_optimizer: str = "muon"  # Or adam, whose steps are also multiplied by ADAM_STEP_SCALE.
     dense_rate: float = 3
     weight_decay: float = 5
     momentum: float = 0.9
@@ -114,7 +117,7 @@ def join_bias(weight: torch.Tensor, bias: torch.Tensor | None) -> torch.Tensor:
     return torch.cat([weight, column[:, None]], 1).detach()
 
 
-class MuonLayer:
+class WindowedLayer:
     """The servers' state of one layer. It writes stored_layer, and what pulls return."""
 
     def __init__(self, stored_layer: torch.nn.Linear, pulled_layer: torch.nn.Linear,
@@ -123,7 +126,9 @@ class MuonLayer:
         self.weights = join_bias(stored_layer.weight, stored_layer.bias)
         self.momenta = torch.zeros_like(self.weights)
         self.queue = DelayQueue(settings.windows_per_round, self.weights)
-        self.step_scale = math.sqrt(stored_layer.out_features / stored_layer.in_features)
+        self.second_moments = torch.zeros_like(self.weights)
+        self.step_scale = (ADAM_STEP_SCALE if settings.dense_optimizer == "adam"
+                           else math.sqrt(stored_layer.out_features / stored_layer.in_features))
         if stored_layer.out_features == 1:
             self.step_scale *= settings.output_rate_scale
         self.identity = torch.eye(self.weights.shape[1], device=DEVICE)
@@ -145,6 +150,20 @@ class MuonLayer:
             self.input_moments + self.settings.whitening_ridge * self.identity)[0]
         self.whitening.copy_(torch.linalg.solve_triangular(factor, self.identity, upper=False))
 
+    def compute_directions(self, gradients: torch.Tensor, step_index: torch.Tensor) -> torch.Tensor:
+        settings = self.settings
+        self.momenta.lerp_(gradients, 1 - settings.momentum)
+        if settings.dense_optimizer == "adam":
+            self.second_moments.lerp_(gradients.square(), 1 - ADAM_SECOND_MOMENT_DECAY)
+            gradient_count = (step_index + 1 - settings.windows_per_round).clamp(min=1)
+            bias_correction = 1 - ADAM_SECOND_MOMENT_DECAY ** gradient_count
+            return self.momenta * (self.second_moments / bias_correction + 1e-16).rsqrt()
+        directions = self.momenta.lerp(gradients, 1 - settings.momentum)
+        if settings.whitening_ridge == 0:
+            return orthogonalize_matrix(directions)
+        directions = orthogonalize_matrix(directions @ self.whitening.T)
+        return normalize_matrix(directions @ self.whitening) * directions.norm()
+
     @torch.no_grad()
     def take_step(self, step_index: torch.Tensor, rate: torch.Tensor, decay: torch.Tensor) -> None:
         settings, weight, bias = self.settings, self.pulled_layer.weight, self.pulled_layer.bias
@@ -152,13 +171,7 @@ class MuonLayer:
         # Rounding the window's sum has about the error of rounding each of its pushes.
         gradients = self.queue.exchange_entry(step_index, quantize_rows(
             join_bias(weight.grad, None if bias is None else bias.grad), settings.gradient_bits))
-        self.momenta.lerp_(gradients, 1 - settings.momentum)
-        directions = self.momenta.lerp(gradients, 1 - settings.momentum)
-        if settings.whitening_ridge > 0:
-            directions = orthogonalize_matrix(directions @ self.whitening.T)
-            directions = normalize_matrix(directions @ self.whitening) * directions.norm()
-        else:
-            directions = orthogonalize_matrix(directions)
+        directions = self.compute_directions(gradients, step_index)
         steps = (directions * (rate * self.step_scale)).addcmul_(self.weights, decay)
         self.weights -= steps
         pulled_weights = self.weights.sub(
@@ -176,7 +189,7 @@ class DelayedTrainer(Trainer):
         self.step_count += delay
         self.settings = settings
         self.pulled_network = copy.deepcopy(model.network)
-        self.layers = [MuonLayer(stored, pulled, settings) for stored, pulled
+        self.layers = [WindowedLayer(stored, pulled, settings) for stored, pulled
                        in zip(model.network.modules(), self.pulled_network.modules())
                        if isinstance(stored, torch.nn.Linear)]
         keys = self.get_batch()[1].flatten().long()

@@ -18,7 +18,8 @@ from benchmarks.quality.deep.network import Shape
 from benchmarks.quality.deep.sequential import SequentialSettings
 from benchmarks.quality.references import train_sequential_models, tune_sequential_model
 
-TUNING_FACTORS = {"dense_rate": 2.0, "embedding_rate": 2.0, "weight_decay": 4.0, "batch_size": 2.0}
+TUNING_FACTORS = {"dense_rate": 2.0, "embedding_rate": 2.0, "initial_stddev": 2.0,
+                  "weight_decay": 4.0, "batch_size": 2.0}
 MAX_TUNING_STEP_COUNT = 6
 
 

@@ -16,11 +16,11 @@ class SequentialSettings:
     """Both rates rise during WARMUP_FRACTION of the steps, and fall linearly to 0."""
 
     batch_size: int = 1024
-    dense_rate: float = 0.002
+    dense_rate: float = 0.003
     weight_decay: float = 0.05  # AdamW's.
-    embedding_rate: float = 0.05
+    embedding_rate: float = 0.25
     initial_accumulator: float = 0.1  # The gradients are those of the batch's summed loss.
-    initial_stddev: float = 0.01
+    initial_stddev: float = 0.1
 
     def create_model(self, examples: Examples, shape: Shape, seed: int) -> Model:
         return create_model(examples, shape, self.initial_stddev, is_rowwise=False, seed=seed)
