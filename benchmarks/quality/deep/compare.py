@@ -5,7 +5,6 @@ reference.py. Prints a Markdown table. Exits with 1 if the mean over a case's se
 import argparse
 import json
 import re
-import statistics
 import sys
 import tempfile
 from collections import defaultdict
@@ -91,7 +90,7 @@ def main() -> None:
         for day_name, result in zip(DAY_NAMES, run_case(case, references[name], options)):
             result.print_row(f"{name}, {day_name}")
             groups[f"{case.generator},rows={case.row_count}, {day_name}"].append(result)
-    means = {name: Result(*map(statistics.mean, zip(*results))) for name, results in groups.items()}
+    means = {name: Result(*np.mean(results, axis=0)) for name, results in groups.items()}
     for name, mean in means.items():
         mean.print_row(f"**{name}, mean of {len(groups[name])}**")
     sys.exit(1 if any(mean.list_misses() for mean in means.values()) else 0)

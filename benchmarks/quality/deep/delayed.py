@@ -24,7 +24,7 @@ WHITENING_INTERVAL = 8  # In windows.
 
 @dataclass(frozen=True)
 class DelayedSettings:
-    """The defaults are those of a custom job with 39 fields in release 0.4.0."""
+    """The rates' defaults are those of a custom job with 39 fields in release 0.4.0."""
 
     round_count: int = 512
     windows_per_round: int = 4
@@ -196,13 +196,11 @@ class DelayedTrainer(Trainer):
         self.key_queue = DelayQueue(delay, keys)
         self.gradient_queue = DelayQueue(delay, model.embeddings[keys])
 
-    def prepare_step(self, step_index: int) -> None:
-        if self.settings.whitening_ridge > 0 and step_index % WHITENING_INTERVAL == 0:
-            for layer in self.layers:
-                layer.update_whitening()
-
     def take_step(self) -> None:
         settings = self.settings
+        if settings.whitening_ridge > 0 and self.step_index % WHITENING_INTERVAL == 0:
+            for layer in self.layers:
+                layer.update_whitening()
         labels, key_indexes = self.get_batch()
         keys = key_indexes.flatten().long()
         gradients = compute_gradients(self.pulled_network,

@@ -1,10 +1,12 @@
 """Reads any --data location into tensors, with the product's readers."""
 
+import io
 import struct
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import cast
 
 import torch
 
@@ -27,12 +29,11 @@ def read_keys(location: str) -> tuple[torch.Tensor, torch.Tensor]:
     with tempfile.TemporaryDirectory() as directory, subprocess.Popen(
             [BUILD_DIRECTORY / "dump_examples", location, directory], stdout=subprocess.PIPE,
             pipesize=1 << 20) as process:
-        output = process.stdout
-        assert output
+        output = cast(io.BufferedReader, process.stdout)
 
         def read_tensor(count: int, dtype: torch.dtype) -> torch.Tensor:
             tensor = torch.empty(count, dtype=dtype)
-            output.readinto(tensor.numpy())  # type: ignore[attr-defined]
+            output.readinto(tensor.numpy())
             return tensor.to(DEVICE)
 
         while header := output.read(CHUNK_HEADER.size):

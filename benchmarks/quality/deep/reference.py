@@ -6,26 +6,24 @@ row weights.
 
 import argparse
 import dataclasses
-import functools
 import json
 from typing import Any
 
 from benchmarks.quality.cases import Inputs
 from benchmarks.quality.deep.cases import RESULTS_PATH, Case
 from benchmarks.quality.deep.examples import load_examples
-from benchmarks.quality.deep.experiments import Task, run_experiments, tune_settings
+from benchmarks.quality.deep.experiments import Task, run_experiment, tune_settings
 from benchmarks.quality.deep.network import Shape
 from benchmarks.quality.deep.sequential import SequentialSettings
 from benchmarks.quality.references import train_sequential_models, tune_sequential_model
 
 TUNING_FACTORS = {"dense_rate": 2.0, "embedding_rate": 2.0, "initial_stddev": 2.0,
                   "weight_decay": 4.0, "batch_size": 2.0}
-MAX_TUNING_STEP_COUNT = 6
 
 
 def train_references(training: list[str], held_out: list[str], shape: Shape, seed: int,
                      earlier_results: list[Any] | None) -> list[dict[str, Any]]:
-    """Returns a result for each input. Searches for the settings unless earlier_results has them."""
+    """Returns a result for each input. Tunes the settings unless earlier_results has them."""
     examples = load_examples(training + held_out)
     model = None
     results = []
@@ -33,11 +31,11 @@ def train_references(training: list[str], held_out: list[str], shape: Shape, see
         task = Task(examples[day], examples[len(training) + day], model, shape, seed)
         fm_inputs = Inputs(training[day], held_out[day], initial=training[0] if day else None)
         if earlier_results:
-            [outcome] = run_experiments(task, [SequentialSettings(**earlier_results[day]["settings"])])
-            fm_result = train_sequential_models("fm", fm_inputs, [earlier_results[day]["fm_setting"]])
+            earlier = earlier_results[day]
+            outcome = run_experiment(task, SequentialSettings(**earlier["settings"]))
+            fm_result = train_sequential_models("fm", fm_inputs, [earlier["fm_setting"]])
         else:
-            outcome = tune_settings(functools.partial(run_experiments, task), SequentialSettings(),
-                                    TUNING_FACTORS, MAX_TUNING_STEP_COUNT)
+            outcome = tune_settings(task, SequentialSettings(), TUNING_FACTORS)
             fm_result = tune_sequential_model("fm", fm_inputs)
         model = outcome.model
         results.append({**outcome.metrics, "fm_log_loss": fm_result["loss"],
@@ -52,6 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     inputs.add_argument("--case", type=Case.parse_name, metavar="GENERATOR,rows=N,seed=N")
     inputs.add_argument("--data", nargs="+", help="one location, or two for a warm start")
     parser.add_argument("--validation", nargs="+", default=[], help="one for each --data")
+    parser.add_argument("--cold-only", action="store_true", help="omit the warm start of --case")
     parser.add_argument("--settings-of", metavar="CASE",
                         help=f"use the settings of this case of {RESULTS_PATH.name}, and tune none")
     parser.add_argument("--embedding-dimension", type=int, default=Shape.embedding_dimension)
@@ -61,8 +60,9 @@ def parse_arguments() -> argparse.Namespace:
                         default=Shape.hidden_units)
     options = parser.parse_args()
     if options.case:
-        options.data = [options.case.get_training_location(day) for day in (0, 1)]
-        options.validation = [options.case.get_held_out_location(day) for day in (0, 1)]
+        days = range(1 if options.cold_only else 2)
+        options.data = [options.case.get_training_location(day) for day in days]
+        options.validation = [options.case.get_held_out_location(day) for day in days]
     if len(options.data) > 2 or len(options.validation) != len(options.data):
         parser.error(f"--data has {len(options.data)} locations and --validation has "
                      f"{len(options.validation)}; expected 1 or 2 for both")

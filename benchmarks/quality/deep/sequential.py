@@ -1,4 +1,4 @@
-"""The reference: minibatch Adam on the dense layers and AdaGrad on the embeddings, without delay."""
+"""The reference: minibatch AdamW on the layers and AdaGrad on the embeddings, without delay."""
 
 from dataclasses import dataclass
 
@@ -36,7 +36,7 @@ class SequentialTrainer(Trainer):
         self.dense_rate = torch.zeros((), device=DEVICE)
         self.optimizer = torch.optim.AdamW(
             model.network.parameters(), lr=self.dense_rate, weight_decay=settings.weight_decay,
-            fused=True, capturable=DEVICE.type == "cuda")
+            fused=True)
         self.gradient_sums = torch.zeros_like(model.embeddings)  # Zero between steps.
 
     def take_step(self) -> None:

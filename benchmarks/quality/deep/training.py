@@ -1,14 +1,11 @@
-"""Runs trainers. On a GPU their steps are short, so several run at once, each as a CUDA graph."""
+"""What the reference and the simulated rules share."""
 
 import abc
-from collections.abc import Sequence
 
 import torch
 
 from benchmarks.quality.deep.examples import DEVICE, Examples
 from benchmarks.quality.deep.network import Model
-
-UNCAPTURED_STEP_COUNT = 2  # They allocate what a capture may not.
 
 
 class Trainer(abc.ABC):
@@ -25,45 +22,16 @@ class Trainer(abc.ABC):
         rows = first_row + torch.arange(self.batch_size, device=DEVICE)
         return self.examples.labels[rows], self.examples.key_indexes[rows]
 
-    def prepare_step(self, step_index: int) -> None:
-        """Does the work that differs between steps, and that a graph therefore cannot repeat."""
+    def train_model(self) -> None:
+        for _ in range(self.step_count):
+            self.take_step()
+        self.model.example_count += len(self.examples.labels)
 
     @abc.abstractmethod
     def take_step(self) -> None:
-        """Increments step_index. Changes only tensors, in place, and reads none on the host."""
+        """Increments step_index."""
 
 
 def add_rows(table: torch.Tensor, indexes: torch.Tensor, rows: torch.Tensor) -> torch.Tensor:
     """As table.index_add_, which is several times slower on a CPU."""
     return table.scatter_add_(0, indexes[:, None].expand_as(rows), rows)
-
-
-def run_trainers(trainers: Sequence[Trainer]) -> None:
-    if DEVICE.type == "cuda":
-        _run_on_streams(trainers)
-    else:
-        for trainer in trainers:
-            for step_index in range(trainer.step_count):
-                trainer.prepare_step(step_index)
-                trainer.take_step()
-    for trainer in trainers:
-        trainer.model.example_count += len(trainer.examples.labels)
-
-
-def _run_on_streams(trainers: Sequence[Trainer]) -> None:
-    torch.set_float32_matmul_precision("high")
-    torch.cuda.synchronize()
-    graphs = [(torch.cuda.CUDAGraph(), torch.cuda.Stream()) for _ in trainers]
-    for trainer, (graph, stream) in zip(trainers, graphs):
-        with torch.cuda.stream(stream):
-            for _ in range(UNCAPTURED_STEP_COUNT):
-                trainer.take_step()
-        with torch.cuda.graph(graph, stream=stream):
-            trainer.take_step()
-    for step_index in range(UNCAPTURED_STEP_COUNT, max(trainer.step_count for trainer in trainers)):
-        for trainer, (graph, stream) in zip(trainers, graphs):
-            if step_index < trainer.step_count:
-                with torch.cuda.stream(stream):
-                    trainer.prepare_step(step_index)
-                    graph.replay()
-    torch.cuda.synchronize()

@@ -1,0 +1,43 @@
+# The reference of the deep model
+
+`dcn` must come within 0.2% of sequential training of the same network. The reference is in `benchmarks/quality/deep`. It shares only the input readers with the product, and
+was written from the network's formula: PyTorch's autograd, AdamW on the layers, AdaGrad for each embedding value, batches of 1,024, and both rates falling linearly to 0.
+Matrix products are bfloat16 where the processor has AMX, as it had for the stored results. A repeated run gives the same loss. Held-out labels are the true probabilities.
+
+## A generator on which depth gains
+
+The generators had only linear and pairwise terms. `higher_order` adds 16 terms of three fields: products of latent numbers, and decision trees on their signs.
+
+The first version drew the three fields from all of a row's, with equal weights. At 2M rows the network then gained nothing: 0.2826 against 0.2824 for `fm` with bursts, and 0.512 against 0.492
+when the dense pairwise terms were on too. The terms now use the fields with few keys, and their weights fall, so that a small job can learn the strong ones.
+
+On `ad_log` with a click farm and 3% clicks, the network still loses to `fm` at 2M rows (0.1005 at best in six settings, against 0.0999), and predicts 1.2 times the held-out clicks. That case can be
+run by name, but has no stored result.
+
+## Tuning
+
+A run takes two minutes on a core, so the rates were tuned by hand, on `higher-order` with 2M rows and seed 1:
+
+| Dense rate | Embedding rate | Initial stddev | Log-loss |
+|---|---|---|---|
+| 0.003 | 0.1 | 0.01 | 0.4624 |
+| 0.008 | 0.1 | 0.01 | 0.4641 |
+| 0.003 | 0.25 | 0.01 | 0.4574 |
+| 0.003 | 0.1 | 0.05 | 0.4570 |
+| **0.003** | **0.25** | **0.1** | **0.4309** |
+| 0.003 | 0.25 | 0.25 | 0.4328 |
+| 0.003 | 0.6, with an initial accumulator of 2 instead of 0.1 | 0.1 | 0.4315 |
+
+The first four rows predate the logit offset. The embeddings' initial scale matters most, probably because the gradient of a product of three small factors is tiny. A warm start with rates of 0.001 and 0.12 was
+0.04% worse than with the cold start's. `bursts` had five settings and `rare-drift` two. Batch size and weight decay were not tuned, nor was anything for other seeds or sizes, so a better
+reference probably exists. `fm` is `tests/reference`, searched on the cold start of seed 1; it has no rate decay.
+
+## Results
+
+| Case | Cold | `fm` | Gain | Warm | `fm` | Gain |
+|---|---|---|---|---|---|---|
+| `bursts,rows=2097152,seed=1` | 0.25731 | 0.27298 | 5.7% | 0.24895 | 0.27006 | 7.8% |
+| `higher-order,rows=2097152,seed=1` | 0.43091 | 0.47163 | 8.6% | 0.42230 | 0.46683 | 9.5% |
+| `rare-drift,rows=2097152,seed=1` | 0.11405 | 0.11415 | 0.1% | 0.11152 | 0.11299 | 1.3% |
+
+The first comparison, on `higher-order` with seed 1 and 4 workers, found `dcn` 3.0% worse cold and 1.5% worse warm; it kept 68% and 86% of the gain over `fm`.
