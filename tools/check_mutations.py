@@ -107,8 +107,8 @@ MUTATIONS = [
     Mutation(
         "keeping an open window across a checkpoint or snapshot",
         "src/table/shard_rows.cc",
-        "  });\n  return {};",
-        "  });\n  tables_.at(table).window_hashes.clear();\n  return {};",
+        "copy_batch);\n  return {};",
+        "copy_batch);\n  tables_.at(table).window_hashes.clear();\n  return {};",
     ),
     Mutation(
         "fdatasync",
