@@ -65,6 +65,8 @@ class UnitRows:
         parameter.grad = None
         with torch.inference_mode(parameter.is_inference()):
             self._replace_values(torch.from_numpy(values).to(parameter.device))
+        if parameter.requires_grad and torch.is_grad_enabled() and not parameter.is_inference():
+            self._view_parameter()  # A penalty may use the parameter without any lookup.
 
     def close(self) -> None:
         self._is_closed = True
@@ -150,7 +152,7 @@ class UnitRows:
             hook = functools.partial(self._start_accumulation)
             self._hooks.add(hook)
             accumulator.register_prehook(hook)
-            accumulator.register_hook(lambda *_: self._lock.release())
+            accumulator.register_hook(self._finish_accumulation)
         return view
 
     def _start_accumulation(self, gradients: tuple[torch.Tensor | None]) -> None:
@@ -161,6 +163,12 @@ class UnitRows:
         self._chain_end = None  # Later passes need not traverse the lookups of this one.
         if gradients[0] is not None and len(gradients[0]) < len(self.parameter):
             gradients[0].data = pad_rows(gradients[0], len(self.parameter))
+
+    def _finish_accumulation(self, *_: Any) -> None:
+        # A penalty's gradient of the spare rows may be NaN, and would count in a clipped norm.
+        if (gradient := self.parameter.grad) is not None and not gradient.is_sparse:
+            gradient.data[len(self.keys):] = 0
+        self._lock.release()
 
     def _check_passes(self, rows: torch.Tensor) -> torch.Tensor:
         """Returns rows that refuse a pass with inputs=, which would skip earlier accumulators."""

@@ -75,3 +75,20 @@ def test_embeddings_that_share_their_parameter_are_refused(tmp_path):
     with pytest.raises(ValueError, match="two embeddings share the parameter 'table_rows'"):
         train_network(torch.nn.ModuleList([embedding, copy.copy(embedding)]), tmp_path / "out",
                       lambda: None)
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.float32, torch.float64])
+def test_penalty_gives_spare_rows_no_gradient(tmp_path, dtype):
+    """They are zeros, where a square root has no derivative, and clipping would spread the NaN."""
+    network = torch.nn.ModuleList(spotps_torch.Embedding(name, 4, optimizer="add", initial_stddev=1)
+                                  for name in ["rows", "unused"]).to(dtype)
+    rows = []
+
+    def compute_gradients():
+        rows.append(network[0](IDS[:4]).detach())
+        sum(each.square().sum(1).sqrt().sum() for each in network.parameters()).backward()
+        assert torch.nn.utils.clip_grad_norm_(network.parameters(), 1) == pytest.approx(2)
+
+    model = train_network(network, tmp_path / "out", compute_gradients)
+    expected_rows = rows[0] + rows[0] / rows[0].norm(dim=1, keepdim=True) / 2
+    torch.testing.assert_close(torch.from_numpy(model["rows"].values), expected_rows)
