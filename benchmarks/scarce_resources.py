@@ -18,8 +18,10 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 import spotps
 from benchmarks.common import BUILD_DIRECTORY, make_parser
@@ -30,7 +32,7 @@ PAUSED_EXIT_STATUS = 4
 REPORT_INTERVAL_SECONDS = 5
 
 
-def generate_keys(unit_index: int, arguments: argparse.Namespace) -> np.ndarray:
+def generate_keys(unit_index: int, arguments: argparse.Namespace) -> NDArray[np.uint64]:
     count = arguments.keys_per_unit // 2
     skewed = arguments.rows ** np.random.default_rng(unit_index).random(count) - 1
     walked = (unit_index * count + np.arange(count)) % arguments.rows
@@ -96,7 +98,8 @@ class LimitedCluster(contextlib.ExitStack):
                       self.arguments.control_groups / name / "cgroup.procs"]
         if is_limited and self.arguments.disk_mib:
             environment = {"LD_PRELOAD": str(BUILD_DIRECTORY / "libdisk_faults.so"),
-                           "JOB_DISK_BYTES": str(self.arguments.disk_mib << 20), "JOB_DISK_IS_DEVICE": "1"}
+                           "JOB_DISK_BYTES": str(self.arguments.disk_mib << 20),
+                           "JOB_DISK_IS_DEVICE": "1"}
         self.servers.append(self.start_process(name, [
             *prefix, self.arguments.binary, "server", "--name", name, "--machine", name, "--listen",
             allocate_address(), "--data-directory", self.directory / name], **environment))
@@ -111,7 +114,7 @@ class LimitedCluster(contextlib.ExitStack):
             self.arguments.clocks, "--servers", self.arguments.servers, "--output",
             self.directory / "out"])
 
-    def fetch_status(self) -> dict:
+    def fetch_status(self) -> Any:
         command = [self.arguments.binary, "status", "--coordinators", self.address, "--json"]
         return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
 

@@ -28,8 +28,9 @@ def test_rowwise_adagrad_has_one_accumulator_for_each_row(tmp_path):
 def test_steps_below_the_precision_add_up_also_after_a_warm_start(tmp_path, optimizer):
     """The first step is 1,000 times each later one, which rounding to nearest would drop."""
     def update_tables(unit, first_gradient):
+        gradients = np.full((len(KEYS), 5), 0.001 if unit.clock else first_gradient)
         for name in ["wide", "narrow"]:
-            unit.update(name, KEYS, np.full((len(KEYS), 5), 0.001 if unit.clock else first_gradient))
+            unit.update(name, KEYS, gradients)
 
     tables = [spotps.Table(name, dimension=5, optimizer=optimizer, options=options)
               for name, options in [("wide", {}), ("narrow", NARROW)]]

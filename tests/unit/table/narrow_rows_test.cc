@@ -68,7 +68,7 @@ class NarrowTableTest : public testing::TestWithParam<uint32_t> {
         protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys,
                                                        std::as_bytes(std::span(gradients))))
             ->front();
-    const auto rows = make_rows();
+    auto rows = make_rows();
     Sweep sweep(*rows);
     for (uint64_t seed = 0; seed < 5; ++seed) {
       sweep.add_update(slice, 0, 0, seed);
