@@ -44,4 +44,12 @@ std::vector<PositionRange> list_sample_windows(const pb::Manifest& manifest) {
   return windows;
 }
 
+bool samples_only_file_starts(const pb::Manifest& manifest) {
+  if (!has_compressed_files(manifest)) return false;
+  return std::ranges::any_of(list_sample_windows(manifest), [&](const PositionRange& window) {
+    return manifest.files(find_file_index(manifest, window.begin)).is_compressed() &&
+           window.end < find_segment(manifest, window.begin).end;
+  });
+}
+
 }  // namespace spotps::data

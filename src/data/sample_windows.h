@@ -16,4 +16,7 @@ inline constexpr uint64_t kTotalSampleWindowSize = 64 << 20;  // In stored bytes
 // that is grouped by label is always sampled everywhere, because few windows would misjudge it.
 std::vector<PositionRange> list_sample_windows(const pb::Manifest& manifest);
 
+// Returns whether the windows omit the rest of a compressed file whose start they include.
+bool samples_only_file_starts(const pb::Manifest& manifest);
+
 }  // namespace spotps::data

@@ -172,7 +172,8 @@ class QualityGate {
     if (!needs_training_rows || !evaluation.rejection_reason.empty()) return evaluation;
     ASSIGN_OR_RETURN(const LossComparison comparison, compare_on_training_rows());
     evaluation.rejection_reason = describe_excess_loss(comparison, "of its training", workload_);
-    if (evaluation.missing_evidence.empty()) {
+    // A lower loss is no chance on the rows that the model was fitted to.
+    if (evaluation.missing_evidence.empty() && comparison.loss > comparison.baseline_loss) {
       evaluation.missing_evidence = describe_missing_evidence(comparison, "training", "a constant");
     }
     return evaluation;
@@ -238,7 +239,7 @@ class QualityGate {
     return fmt::format(
         "the labels of --data are unrelated or opposed to the predictions of --init-model: on {} "
         "rows the slope of their regression is {:.2f}; expected about 1; check the labels and "
-        "features of --data, or pass --max-regression inf",
+        "features of --data; if they are right, pass --validation or --max-regression inf",
         agreement->get_row_count(), agreement->get_slope());
   }
 

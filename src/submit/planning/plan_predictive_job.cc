@@ -7,6 +7,7 @@
 #include <set>
 
 #include "data/parallel_scan.h"
+#include "data/sample_windows.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/training/normalization.h"
@@ -75,12 +76,14 @@ void plan_value_ranges(const JobOptions& options, const SampledRows& sample, pb:
                        pb::JobSpec& spec) {
   pb::ValueRanges& ranges = *workload.mutable_model()->mutable_value_ranges();
   ranges = measure_value_ranges(sample);
-  if (!options.initial_model) return;
-  const std::vector<uint64_t> keys =
-      merge_value_ranges(options.initial_model->value_ranges, ranges);
+  std::vector<uint64_t> keys;
+  if (options.initial_model) keys = merge_value_ranges(options.initial_model->value_ranges, ranges);
+  if (ranges.unlisted_limit() == 0 || data::samples_only_file_starts(workload.manifest())) {
+    remove_ordinary_ranges(ranges);
+  }
   if (!keys.empty()) {
     spdlog::warn(
-        "{} real features have another order of magnitude than in --init-model, and are trained "
+        "{} real features were tiny in --init-model and have grown, so they are trained "
         "anew; the first has the key {}",
         keys.size(), keys.front());
   }

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxListedKeyCount = 4096;  // Bounds the size of the JobSpec.
 constexpr uint32_t kMinValueCount = 32;      // Fewer nonzero values say little about a range.
 constexpr float kMaxGrowth = 4;              // From one warm start to the next.
+// A feature with a lower limit is tiny: only its listed magnitude can scale it up.
+constexpr float kMinOrdinaryLimit = 1e-3;
 
 float get_limit(float min_value, float max_value) { return std::max(-min_value, max_value); }
 
@@ -113,13 +115,16 @@ std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
     const models::ValueRange& former = initial.find_range(range.key());
     const bool was_listed = former.magnitude > 0;
     if (!was_listed && ++listed_count > kMaxListedKeyCount) continue;
-    if (range.magnitude() > kMaxGrowth * get_limit(former.min_value, former.max_value) ||
-        former.magnitude > kMaxGrowth * get_limit(range.min_value(), range.max_value())) {
+    const float former_limit = get_limit(former.min_value, former.max_value);
+    if (former_limit < kMinOrdinaryLimit && range.magnitude() > kMaxGrowth * former_limit) {
       reset_keys.push_back(range.key());
     } else if (was_listed) {
       range.set_min_value(std::min(range.min_value(), former.min_value));
       range.set_max_value(std::max(range.max_value(), former.max_value));
-      range.set_magnitude(std::max(range.magnitude(), former.magnitude));
+      // Scaling up an input of residue would give huge steps to a feature with a wide range.
+      if (range.magnitude() < kMinOrdinaryLimit) {
+        range.set_magnitude(std::max(range.magnitude(), former.magnitude));
+      }
     }
     keys.insert(range.key());
     *merged.Add() = range;
@@ -130,6 +135,15 @@ std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
   *ranges.mutable_listed() = std::move(merged);
   std::ranges::sort(reset_keys);
   return reset_keys;
+}
+
+void remove_ordinary_ranges(pb::ValueRanges& ranges) {
+  ranges.set_unlisted_limit(0);
+  auto& listed = *ranges.mutable_listed();
+  const auto removed = std::ranges::remove_if(listed, [](const pb::ValueRange& range) {
+    return get_limit(range.min_value(), range.max_value()) >= kMinOrdinaryLimit;
+  });
+  listed.erase(removed.begin(), removed.end());
 }
 
 }  // namespace spotps::submit

@@ -13,8 +13,12 @@ namespace spotps::submit {
 pb::ValueRanges measure_value_ranges(const SampledRows& sample);
 
 // Extends ranges by those of the warm-start model. Returns, in ascending order, the keys whose
-// values have changed their order of magnitude, so that their trained rows do not apply.
+// values were tiny and have grown far, so that their huge weights do not apply.
 std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
                                          pb::ValueRanges& ranges);
+
+// For a model that is trained on values which no sample has shown. Only tiny features keep their
+// range, because their weights are huge.
+void remove_ordinary_ranges(pb::ValueRanges& ranges);
 
 }  // namespace spotps::submit

@@ -107,15 +107,6 @@ pb::WeightLimits measure_typical_weights(std::span<const float> labels,
   return limits;
 }
 
-std::vector<float> cap_weights(std::span<const float> labels, std::span<const float> row_weights) {
-  const pb::WeightLimits limits = measure_typical_weights(labels, row_weights);
-  std::vector<float> capped_weights(labels.size());
-  for (size_t row = 0; row < capped_weights.size(); ++row) {
-    capped_weights[row] = models::limit_row_weight(limits, labels[row], row_weights[row]);
-  }
-  return capped_weights;
-}
-
 // Returns the highest limit that leaves no term over 1 / divisor of the sum of the limited terms.
 double find_share_limit(std::vector<double> terms, size_t divisor) {
   if (terms.size() < divisor) return 0;
@@ -184,6 +175,15 @@ void measure_weight_scale(const SampledRows& sample, pb::TrainingSettings& train
 }
 
 }  // namespace
+
+std::vector<float> cap_weights(std::span<const float> labels, std::span<const float> row_weights) {
+  const pb::WeightLimits limits = measure_typical_weights(labels, row_weights);
+  std::vector<float> capped_weights(labels.size());
+  for (size_t row = 0; row < capped_weights.size(); ++row) {
+    capped_weights[row] = models::limit_row_weight(limits, labels[row], row_weights[row]);
+  }
+  return capped_weights;
+}
 
 Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOptions& options) {
   const double row_count = options.feature_count / std::max(manifest.mean_feature_count(), 2.0);
@@ -275,6 +275,13 @@ pb::WeightLimits plan_weight_limits(const SampledRows& sample, uint64_t row_coun
     double sum = 0;
     for (const double square : squares) sum += std::sqrt(std::min(square, max_square));
     ratio = std::min(ratio, kShareDivisor * square_sum / sum);
+  }
+  // A tail without a gap is part of the objective, as the counts of an aggregated log are.
+  const size_t tail_length = std::min(kShareDivisor, squares.size());
+  std::ranges::partial_sort(squares, squares.begin() + tail_length, std::greater());
+  for (size_t rank = tail_length; rank-- > 1;) {
+    if (squares[rank - 1] > kMinRatio * kMinRatio * squares[rank]) break;
+    ratio = std::max(ratio, std::sqrt(squares[rank - 1]) * (1 + FLT_EPSILON));
   }
   ratio = std::max(ratio, kMinRatio);
   limits.set_low_label_limit(std::min<double>(ratio * limits.low_label_limit(), FLT_MAX));

@@ -42,8 +42,12 @@ bool is_grouped_by_label(const SampledRows& sample);
 // keys. That shrinks a model of the sample about threefold. Requires the intercept.
 void merge_singleton_keys(SampledRows& sample);
 
-// Returns limits with which no row has over 1/16 of the squared weights of all row_count rows.
-// Each weight counts relative to the typical one of its label, and 16 times that is always allowed.
+// Returns row_weights, each limited to the typical weight of its label.
+std::vector<float> cap_weights(std::span<const float> labels, std::span<const float> row_weights);
+
+// Returns limits with which no outlier has over 1/16 of the squared weights of all row_count rows.
+// Each weight counts relative to the typical one of its label. Outliers begin at a weight that is
+// over 16 times the next lower one.
 pb::WeightLimits plan_weight_limits(const SampledRows& sample, uint64_t row_count,
                                     bool has_accumulators);
 

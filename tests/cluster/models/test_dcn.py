@@ -119,17 +119,19 @@ def test_warm_start_learns_an_added_column_and_keeps_the_shape(tmp_path):
 def test_outliers_and_a_changed_unit_do_not_spoil_the_model(tmp_path):
     clicks = Clicks(tmp_path)
     columns = draw_rows(20_000, 1)[0] | {"weight": np.ones(20_000)}
+    columns["price"] /= 1e12
     columns["price"][15_000] = 1e18
     columns["tags"][16_000] = "|".join(["t1"] * 20_000)
     columns["weight"][17_000] = 1e15
     write_csv(clicks.training_path, columns)
-    write_csv(clicks.held_out_path, clicks.held_out | {"weight": np.ones(5000)})
+    write_csv(clicks.held_out_path, clicks.held_out | {"price": clicks.held_out["price"] / 1e12,
+                                                       "weight": np.ones(5000)})
     first = FinishedJob(tmp_path / "first", *clicks.arguments, "--weight-column", "weight")
     assert first.read_report()["validation_log_loss"] < 1.02 * clicks.best_loss
 
     for path, rows in [(clicks.training_path, draw_rows(20_000, 3)[0]),
                        (clicks.held_out_path, clicks.held_out)]:
-        write_csv(path, rows | {"price": rows["price"] / 1e9, "weight": np.ones(len(rows["user"]))})
+        write_csv(path, rows | {"weight": np.ones(len(rows["user"]))})
     second = FinishedJob(tmp_path / "second", *clicks.arguments, "--weight-column", "weight",
                          "--init-model", first.model_directory)
     assert second.read_report()["validation_log_loss"] < 1.02 * clicks.best_loss

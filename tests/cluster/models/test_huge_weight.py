@@ -1,9 +1,9 @@
-"""One heavy training row does not ruin a model, with any optimizer."""
+"""One heavy training row does not ruin a model, and heavy rows that are no outliers count fully."""
 
 import numpy as np
 import pytest
 
-from planted_clicks import FinishedJob, compute_log_loss, draw_clicks, write_csv
+from planted_clicks import FinishedJob, compute_log_loss, compute_sigmoid, draw_clicks, write_csv
 
 
 @pytest.mark.parametrize("row_index", [3, 19_990])
@@ -25,3 +25,23 @@ def test_one_huge_weight_does_not_ruin_the_model(tmp_path, model, optimizer, row
         return compute_log_loss(predictions, held_out["label"])
 
     assert compute_loss(1e6) < 1.015 * compute_loss(1)
+
+
+@pytest.mark.parametrize("cardinalities, epoch_count", [
+    ((5, 8), 50), ((50, 200, 20), 50),
+    pytest.param((50, 200, 20), 1, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="journal/bugs/dominant-counts-need-epochs.md"))])
+def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, cardinalities,
+                                                               epoch_count):
+    """The values have Zipf frequencies, so one row has about half of all events."""
+    generator = np.random.default_rng(1)
+    events = [np.minimum(generator.zipf(3, 300_000), count) - 1 for count in cardinalities]
+    scores = sum(generator.normal(0, 0.6, count)[values]
+                 for count, values in zip(cardinalities, events))
+    events.append((generator.random(300_000) < compute_sigmoid(scores - 3)).astype(int))
+    cells, counts = np.unique(np.stack(events), axis=1, return_counts=True)
+    rows = {f"c{index}": values for index, values in enumerate(cells[:-1])}
+    path = write_csv(tmp_path / "data.csv", rows | {"label": cells[-1], "w": counts})
+    job = FinishedJob(tmp_path / "out", "--data", path, "--weight-column", "w",
+                      "--epochs", epoch_count)
+    assert job.predict_rows(path) @ counts == pytest.approx(cells[-1] @ counts, rel=0.2)

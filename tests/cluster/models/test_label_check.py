@@ -54,6 +54,31 @@ def test_ordinary_drift_is_published(tmp_path, warm_start, drift):
     FinishedJob(tmp_path / "out", *warm_start, "--data", write_csv(tmp_path / "night.csv", rows))
 
 
+@pytest.mark.parametrize("arguments", [[], pytest.param(
+    ["--learning-rate", 0.3], marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="journal/bugs/overfitted-model-rejects-sound-night.md"))])
+def test_model_without_signal_does_not_reject_the_next_night(tmp_path, arguments):
+    rows = draw_clicks(ROW_COUNT, 1)
+    np.random.default_rng(4).shuffle(rows["label"])
+    first = FinishedJob(tmp_path / "first", *arguments,
+                        "--data", write_csv(tmp_path / "1.csv", rows))
+    FinishedJob(tmp_path / "second", "--init-model", first.model_directory,
+                "--data", write_csv(tmp_path / "2.csv", draw_clicks(ROW_COUNT, 2)))
+
+
+def test_aggregated_night_is_judged_by_its_counts(tmp_path):
+    """Nearly every pair of values has one row of each label, so only the weights have signal."""
+    def write_counts(seed):
+        rows = draw_clicks(300_000, seed, (50, 40))
+        cells, counts = np.unique(np.stack(list(rows.values())), axis=1, return_counts=True)
+        return write_csv(tmp_path / f"{seed}.csv", dict(zip(rows, cells)) | {"w": counts})
+
+    first = FinishedJob(tmp_path / "first", "--weight-column", "w", "--data", write_counts(1))
+    FinishedJob(tmp_path / "second", "--init-model", first.model_directory,
+                "--data", write_counts(2))
+
+
 def test_inverted_labels_need_the_override_or_validation_rows(tmp_path, warm_start):
     def write_inverted_night(seed):
         rows = draw_night(seed)

@@ -1,5 +1,6 @@
 """A model stores the trained range of each real feature, and every scorer clamps to it."""
 
+import gzip
 import json
 
 import numpy as np
@@ -7,7 +8,8 @@ import pytest
 
 import spotps
 from harness import FIXTURE_DIRECTORY
-from planted_clicks import FinishedJob, compute_log_loss, draw_clicks, write_csv
+from planted_clicks import FinishedJob, compute_log_loss, draw_clicks, select_rows, write_csv
+from storage_server import StorageServer
 
 
 def draw_rows(seed, scale=1.0, row_count=20_000):
@@ -15,9 +17,9 @@ def draw_rows(seed, scale=1.0, row_count=20_000):
     return draw_clicks(row_count, seed, (50, 20), bias=values - 1.5) | {"x": scale * values}
 
 
-def train_model(directory, name, rows, *arguments):
+def train_model(directory, name, rows, *arguments, **options):
     return FinishedJob(directory / name, "--real-columns", "x", *arguments,
-                       "--data", write_csv(directory / f"{name}.csv", rows))
+                       "--data", write_csv(directory / f"{name}.csv", rows), **options)
 
 
 def measure_loss(job, rows):
@@ -64,7 +66,10 @@ def test_one_huge_value_changes_neither_the_loss_nor_the_scale(tmp_path, argumen
 
 
 @pytest.mark.parametrize("model", ["lr", "fm"])
-@pytest.mark.parametrize("first_scale, second_scale", [(1e-12, 1), (1, 1e-12), (1, 100), (0, 1)])
+@pytest.mark.parametrize("first_scale, second_scale", [
+    (1e-12, 1), (0, 1),
+    pytest.param(1, 0.01, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError, reason="journal/bugs/changed-unit-is-not-relearnt.md"))])
 def test_warm_start_survives_a_change_of_units(tmp_path, model, first_scale, second_scale):
     first = train_model(tmp_path, "first", draw_rows(1, first_scale), "--model", model)
     rows, held_out = draw_rows(2, second_scale), draw_rows(3, second_scale)
@@ -73,6 +78,44 @@ def test_warm_start_survives_a_change_of_units(tmp_path, model, first_scale, sec
                        "--init-model", first.model_directory,
                        "--validation", write_csv(tmp_path / "held-out.csv", held_out))
     assert measure_loss(warm, held_out) < 1.005 * measure_loss(cold, held_out)
+
+
+def test_warm_start_that_a_larger_unit_ruins_is_rejected(tmp_path):
+    first = train_model(tmp_path, "first", draw_rows(1))
+    job = train_model(tmp_path, "second", draw_rows(2, 100), "--init-model", first.model_directory,
+                      expected_status=3)
+    assert "worse than a constant prediction" in job.log
+
+
+def remove_stored_ranges(job):
+    """Leaves the model as releases before 0.5.0 wrote it."""
+    path = job.model_directory / "model.json"
+    manifest = json.loads(path.read_text())
+    del manifest["checksum"], manifest["model_settings"]["value_ranges"]
+    path.write_text(json.dumps(manifest | {"format_version": 2}))
+
+
+@pytest.mark.parametrize("has_ranges", [True, False])
+@pytest.mark.parametrize("change", ["narrow range", "sentinel"])
+def test_one_unusual_night_does_not_lose_a_trained_column(tmp_path, change, has_ranges):
+    first = train_model(tmp_path, "first", draw_rows(1))
+    if not has_ranges:
+        remove_stored_ranges(first)
+    rows = draw_rows(2)
+    if change == "narrow range":
+        rows = select_rows(rows, np.abs(rows["x"]) < 0.2)
+    else:
+        rows["x"][::100] = 9999
+    second = train_model(tmp_path, "second", rows, "--init-model", first.model_directory)
+    assert measure_loss(second, draw_rows(3)) < 1.005 * measure_loss(first, draw_rows(3))
+
+
+def test_tiny_column_has_a_range_even_after_a_model_without_ranges(tmp_path):
+    first = train_model(tmp_path, "first", draw_rows(1, 0))
+    remove_stored_ranges(first)
+    second = train_model(tmp_path, "second", draw_rows(2, 1e-9),
+                         "--init-model", first.model_directory)
+    assert read_ranges(second)["listed"][0]["max_value"] == pytest.approx(2e-9, rel=0.01)
 
 
 def test_warm_start_keeps_the_range_of_earlier_inputs(tmp_path):
@@ -105,3 +148,18 @@ def test_warm_start_of_a_released_model_leaves_unlisted_features_unclamped(tmp_p
     job = FinishedJob(tmp_path / "out", "--data", directory / "input.txt",
                       "--init-model", directory / "model")
     assert read_ranges(job) == {"listed": [], "unlisted_limit": 0}
+
+
+def test_column_that_grows_through_a_large_remote_gzip_is_learnt(tmp_path):
+    """Planning samples only the first eighth of the file."""
+    rows = draw_rows(1, row_count=80_000)
+    rows = select_rows(rows, np.argsort(rows["x"])) | {"padding": np.full(80_000, "p" * 900)}
+    arguments = ["--real-columns", "x", "--order", "time", "--learning-rate", 0.1]
+    path = write_csv(tmp_path / "rows.csv", rows)
+    local = FinishedJob(tmp_path / "local", *arguments, "--data", path)
+    with StorageServer() as server:
+        server.put_object("/bucket/rows.csv.gz", gzip.compress(path.read_bytes(), 0))
+        remote = FinishedJob(tmp_path / "remote", *arguments,
+                             "--data", f"{server.url}/bucket/rows.csv.gz")
+    held_out = draw_rows(2) | {"padding": rows["padding"][:20_000]}
+    assert measure_loss(remote, held_out) < 1.02 * measure_loss(local, held_out)

@@ -52,11 +52,12 @@ TEST(ValueRangesTest, TheSharedLimitGrowsAtMostFourfoldAndNeverShrinks) {
   }
 }
 
-TEST(ValueRangesTest, AKeyThatBecomesListedIsResetOnlyFarBeyondTheSharedLimit) {
-  const pb::ValueRanges initial_ranges = measure_constant_ranges(5, 10);
-  for (const auto& [value, reset_count] : {std::pair(1e-12F, 0), {19, 0}, {21, 1}}) {
+TEST(ValueRangesTest, AKeyThatBecomesListedIsResetOnlyFarBeyondATinyLimit) {
+  for (const auto& [initial_value, value, reset_count] :
+       {std::tuple(5e-6F, 1e-12F, 0), {5e-6F, 19e-6F, 0}, {5e-6F, 21e-6F, 1}, {5, 1e6F, 0}}) {
     pb::ValueRanges ranges = measure_constant_ranges(value, 100);
-    EXPECT_EQ(merge_value_ranges(initial_ranges, ranges).size(), reset_count);
+    EXPECT_EQ(merge_value_ranges(measure_constant_ranges(initial_value, 10), ranges).size(),
+              reset_count);
     EXPECT_EQ(models::ValueRanges(ranges).clamp_value(kKey, 1e9), value);
   }
 }
