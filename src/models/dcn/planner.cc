@@ -25,7 +25,7 @@ constexpr uint32_t kMaxDenseBlockSide = 64;
 constexpr float kEmbeddingLearningRate = 0.1F;
 constexpr float kEmbeddingStddev = 0.1F;
 constexpr float kInitialAccumulator = 0.003F;
-constexpr float kDenseWeightDecay = 5;
+constexpr float kDenseWeightDecay = 2;
 
 Result<pb::DcnSettings> parse_shape(const ShapeOptions& options, const pb::DcnSettings* initial) {
   pb::DcnSettings settings;

@@ -1,0 +1,75 @@
+# The built-in deep model, and its baseline
+
+Deep models needed PyTorch workers and had no scorer. `--model dcn` runs in C++ on the machinery of custom jobs: workers push a run's
+summed gradient, embeddings take damped AdaGrad steps, and the dense layers one Muon step for each window.
+
+**The baseline is commit `7ff868aa`**, the first that ran from files to a published model.
+
+All figures are single runs on synthetic rows, with two replicas and fdatasync. All processes of a job shared 4 cores of a virtual Xeon with AMX,
+on a machine at a load of 60 to 160 for 32 cores. So wall times are rough, and CPU times vary by about 20%.
+
+| 4M rows, 2 workers, at the baseline | Examples/s | CPU s, all processes | Held-out log-loss |
+|---|---|---|---|
+| Criteo text, labels from a logistic model: `lr` | 795,000 | 10.4 | 0.46970 |
+| `fm` | 318,000 | 26.0 | 0.46983 |
+| `dcn` | 46,500 | 297 | 0.47059 |
+| `interactions`: `lr` | 1,300,000 | 9.9 | 0.52479 |
+| `fm` | 363,000 | 21.5 | 0.48925 |
+| `dcn` | 46,100 | 271 | 0.45985 |
+
+## Design
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Loading oneDNN, 40 MB | `dlopen` at first use, so `lr` does not link it. The wheel has a copy under another name: 11 MB compressed. | Linking. The system's name in the wheel, since Debian's PyTorch would then bind to a copy with another OpenMP runtime. |
+| Threads | Each thread takes batches of up to 256 rows, calls oneDNN serially, and has its own sums of the dense gradient and of repeated keys. `max_pipeline_depth` = 1 gives a worker one run at a time. | OpenMP inside each product: 30 barriers for each batch. One run for each thread: as many times the dense traffic. Neither was built. |
+| Initial dense values | A row that reads as zeros is absent. The attempt computes it from the seed, and assigns it if it is still absent. | A header row, as `spotps.torch.Dense` has, which needs a second pull. |
+| Added columns | Each warm start's new fields are a group with rows of its own, which start at 0. No stored weight moves. | Rewriting the layers in the load. |
+| LIBSVM without fields | The index modulo an odd count near the row length. | One field, which leaves 16 inputs. |
+| Real values | `asinh` of the value over its key's median, which the model keeps. | The magnitudes of `value_ranges`: a warm start changes those, and so would change the network's function. |
+| Long lists | Beyond 4 features, a field is 4 times their mean. | The plain sum. In 30,000 rows, one list of 20,000 elements cost 68% of the gain (0.3911 against 0.3749; now 0.3752). |
+| The scorer | oneDNN's `sgemm`. A single row differs from a batch by up to 1.2e-7. | A kernel of our own with a fixed order of sums. |
+
+## Defaults
+
+Held-out log-loss on 1M `interactions` rows, where `fm` has 0.5129. Each row changes one setting of the baseline.
+
+| Setting | Loss |
+|---|---|
+| Baseline: embedding rate 0.1, accumulator 0.1, deviation 0.02, damping 32; dense rate 1.5, decay 5; blocks of side 64 | 0.4837 |
+| Embedding rate 0.03; 0.3 | 0.4878; 0.4831 |
+| Initial accumulator 0.01 | 0.4828 |
+| Damping 4 | 0.4844 |
+| Dense rate 0.75; 3 | 0.4862; 0.4904 |
+| Dense decay 10 | 0.4891 |
+| Block side 32; 128 | 0.4897; 0.4843, at 94 and 145 CPU s against 106 |
+
+On 4M such rows with 8 workers, 250 rounds gave 0.4608, two windows in each 0.4616, and 500 rounds 0.4585 at 26% more CPU time.
+
+**Small jobs.** The baseline took 250 steps of 40 rows on 10,000 rows: 43 CPU s for 0.548, where `lr` has 0.521 and the base rate 0.562.
+Rounds now have at least 128 rows. Dense rates of 0.2, 0.5 and 1.5 then gave 0.532, 0.536 and 0.545, so I let the rate fall with the cube root of the rows.
+That was too far: at 0.4, a small network missed a pure product of two columns in 20,000 rows (0.512, against 0.465 at 0.8). The rate now stops at 0.75.
+
+**Wrong guess: small initial embeddings.** They helped a little on linear and pairwise labels, so I lowered their deviation to 0.01. But a product of three fields
+then has almost no gradient. On 2M `higher_order` rows, 0.01 gave 0.462 and 0.1 gave 0.443, and 0.1 cost nothing on linear labels.
+
+These rows have soft held-out labels, deviation 0.1 and one worker. The [sequential reference](../benchmarks/quality/deep/sequential.py) has 0.4309.
+
+| Change | Loss |
+|---|---|
+| None, twice | 0.4404, 0.4436 |
+| **Dense decay 2**, twice; 0.5 | 0.4376, 0.4384; 0.4390 |
+| Dense rate 3; with decay 2 | 0.4399; 0.4467 |
+| Embedding rate 0.05; 0.25 | 0.4607; 0.4517 |
+| Damping 4; 150 with decay 2 | 0.4554; 0.4545 |
+| Deviation 0.25; 0.05 with decay 2 | 0.4607; 0.4400 |
+| Initial accumulator 0.1 instead of 0.003 | 0.4607 |
+| One accumulator for each value, at the same rate | 0.4572 |
+| Workers scale the embeddings' gradients down to 0 over the job | 0.4631 |
+| 1,000 rounds instead of 250 | 0.4560 |
+
+The losses cluster near 0.44 and near 0.46, which suggests that a run either finds the third-order terms or does not. The defaults were chosen on this one
+input and are on a narrow optimum, so they need not hold elsewhere. **They miss the target of 0.2% over the reference.**
+
+## Speed
+
