@@ -23,14 +23,15 @@ from parquet_files import write_parquet_files
 FILE_COUNT = 12  # part-10 preceded part-2 in both releases.
 
 
-def write_text(directory, has_values, row_count=upgrade_jobs.TEXT_ROW_COUNT):
+def write_text(directory, has_values, row_count=upgrade_jobs.TEXT_ROW_COUNT, has_weights=False):
     generator = random.Random(1)
     lines = []
     for index in range(row_count):
         label = int(generator.random() < 0.1 + 0.08 * (index % 10))
         features = [f"{key}:{generator.choice([2, 4, 8]) if has_values else 1}"
                     for key in upgrade_jobs.list_text_keys(index)]
-        lines.append(f"{label} {' '.join(features)}\n")
+        weight = f":{1 + index % 3}" * has_weights
+        lines.append(f"{label}{weight} {' '.join(features)}\n")
     length = row_count // FILE_COUNT
     for index, name in enumerate(sorted(f"part-{number}.svm" for number in range(FILE_COUNT))):
         (directory / name).write_text("".join(lines[index * length:(index + 1) * length]))
@@ -80,6 +81,11 @@ def write_input(job_name, arguments):
                 upgrade_jobs.TEXT_ROW_COUNT // 4))
             run_spotps("convert", "--data", "rows.csv", "--output", directory / f"{index}.spotps")
         Path("rows.csv").unlink()
+    elif job_name == "spark-quotes":  # Release 0.4.0 gives the path a key for each kind of row.
+        (directory / "rows.csv").write_text("label,path,size\n" + (
+            '0,"a\\\\b,c",x\n1,"a\\\\b,c","55\\" tv"\n' * (upgrade_jobs.TEXT_ROW_COUNT // 2)))
+    elif job_name == "label-weights":
+        write_text(directory, has_values=False, has_weights=True)
     elif job_name == "lr":
         write_text(directory, has_values=True, row_count=2400)
     if "--init-model" in arguments:

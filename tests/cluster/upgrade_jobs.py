@@ -78,7 +78,8 @@ def describe_jobs(release):
     }
     jobs["gzip"] = jobs["text"]
     if release == "0.4.0":
-        jobs = {"text": jobs["text"],
+        jobs = {"text": jobs["text"], "spark-quotes": jobs["text"],
+                "label-weights": ["--model", "lr", *one_pass],
                 "validation": ["--model", "lr", *one_pass, "--validation", HELD_OUT_PATH]}
     elif release == "0.3.0":
         ftrl_tables = [tables[0], "sparse:float32:8:ftrl:l1=1:initial_stddev=0.1"]

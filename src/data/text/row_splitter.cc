@@ -132,13 +132,17 @@ Status RowSplitter::resolve_backslashes(std::string_view row) {
 pb::SampledQuotes RowSplitter::classify_quotes(std::string_view row) {
   const bool is_double = try_syntax(row, QuoteSyntax::kDouble);
   const bool is_backslash = try_syntax(row, QuoteSyntax::kStrictBackslash);
-  if (is_double != is_backslash) return is_double ? pb::QUOTES_DOUBLE : pb::QUOTES_BACKSLASH;
   bool is_literal = true;
   for (std::string_view text = row; is_literal && !text.empty();) {
     const std::string_view line = take_line(text);
     is_literal = trim_blanks(line).empty() ||
                  (is_complete_row(line, "", true) && try_syntax(line, QuoteSyntax::kNone));
   }
+  // A backslash in the lines between two stray quotes does not show RFC 4180.
+  if (is_literal && is_double && row.find('\n') != kNotFound && row.find("\"\"") == kNotFound) {
+    return pb::QUOTES_UNKNOWN;
+  }
+  if (is_double != is_backslash) return is_double ? pb::QUOTES_DOUBLE : pb::QUOTES_BACKSLASH;
   if (is_double) return is_literal ? pb::QUOTES_UNKNOWN : pb::QUOTES_ENCLOSING;
   return is_literal ? pb::QUOTES_LITERAL : pb::QUOTES_UNSET;
 }

@@ -50,6 +50,12 @@ def test_rows_with_newlines_end_by_the_sampled_escapes(tmp_path, separator, enco
     assert len(keys) == 6 and keys == read_keys(write_rows("rfc4180", '""'))
 
 
+def test_backslash_between_stray_quotes_does_not_join_labeled_rows(tmp_path):
+    path = tmp_path / "rows.tsv"
+    path.write_text('label\tquery\n1\t"red\n0\tC:\\tmp\n1\ttv 55"\n0\t"blue\n1\ttv 27"\n')
+    assert read_keys(path) == read_keys(path, quoting="none")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="journal/bugs/write-table-backslashes-have-two-keys.md")
 def test_backslashes_of_write_table_have_one_key(tmp_path):

@@ -76,7 +76,7 @@ class UnfinishedJob:
             expected_records = load_records(expected_directory, table_index)
             np.testing.assert_array_equal(records["key"], expected_records["key"])
             is_compared = np.full(len(records), True)
-            if self.name in ("lr", "fm", "explicit-rate"):
+            if self.name in ("lr", "fm", "explicit-rate", "label-weights"):
                 offsets = records["key"] - np.uint64(upgrade_jobs.LOCAL_KEY_OFFSET)
                 is_compared = offsets < 0.4 * upgrade_jobs.TEXT_ROW_COUNT
                 assert is_compared.sum() > 1000

@@ -1,5 +1,7 @@
 """A job of an earlier release keeps its schema when its input is planned again."""
 
+import numpy as np
+
 import upgrade_jobs
 from harness import read_export, run_spotps, wait_until
 from test_upgraded_commands import extract_job, start_nodes  # noqa: F401
@@ -23,3 +25,22 @@ def test_job_with_a_further_column_finishes_with_another_output(
     job = extract_job("0.3.0", "further-column")
     run_spotps(*start_nodes(job), "--output", "other", *job.get_job_id_arguments())
     assert read_export(tmp_path / "other" / "model") == read_export(tmp_path / "expected")
+
+
+def test_job_of_0_4_0_keeps_both_keys_of_an_escaped_backslash(extract_job, tmp_path):  # noqa: F811
+    job = extract_job("0.4.0", "spark-quotes")
+    job.start_train().wait_for_success()
+    job.check_model()
+    assert len(read_export(tmp_path / "out" / "model")["sums"]) == 4
+
+
+def test_job_of_0_4_0_keeps_its_label_weights(extract_job, tmp_path):  # noqa: F811
+    job = extract_job("0.4.0", "label-weights")
+    job.start_train().wait_for_success()
+    job.check_model()
+    assert "weight: label" in run_spotps("schema", "--model", "out/model").stdout
+    actual, expected = (
+        np.array(run_spotps("predict", "--model", model, "--data", "input").stdout.split(), float)
+        for model in ("out/model", "expected"))
+    # The order of the remaining commits varies.
+    assert len(actual) == upgrade_jobs.TEXT_ROW_COUNT and np.abs(actual - expected).mean() < 0.01
