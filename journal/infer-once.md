@@ -56,6 +56,8 @@ Spark reading that left a quote in an unquoted cell, and so refused a file with 
 training had index 0 repeats the guess that failed: a new feature 0 is legal. So a file that is valid both ways is refused, also one in a weighted model's own format.
 The exception is a model without weights and rows that all start with one index. Those are ordinary dense rows, and a refusal would meet most unlabeled dense files.
 
+That refused every held-out file of a weighted model, and [the review](review-of-input-0.5.0.md#libsvm-the-first-token) replaced it.
+
 ## The file
 
 `--schema` is parsed into the `InputSchema` of the command, so a job's identity covers the file's contents and not its path. Statistics for the checks between nights

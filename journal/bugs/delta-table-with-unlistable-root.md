@@ -26,3 +26,5 @@ or is selected by a pattern of file names. A copy of a Hudi partition that keeps
 Iceberg table of which only a partition is readable.
 
 **Open:** an Iceberg table of which all of `data/` is readable, and nothing else. A refusal would meet every plain prefix named `data/`, and still miss `add_files`.
+
+[An independent review](../review-of-input-0.5.0.md) agrees that no further fix exists.

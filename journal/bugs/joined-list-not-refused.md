@@ -18,5 +18,5 @@ accepted, or the list `["video", "games"]` joined by a space, which must be refu
 
 **Cost in 0.4.0:** at most 32 KiB in a job's specification.
 
-**Fix in 0.5.0:** such text has two readings, and so is refused: by `Predictor` unless the model has a list separator, and in a sampled file unless one of its cells is split.
+**Fix in 0.5.0:** such text has two readings, and so is refused: by `Predictor` unless the model has that element or a list separator, and in a sampled file unless one of its cells is split.
 The hashes of frequent elements are gone. For a model of 0.4.0, `Predictor` still reads one element.

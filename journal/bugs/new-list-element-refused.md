@@ -11,4 +11,4 @@ A regression of [the check for joined lists](joined-list-not-refused.md). With t
 
 **Fix:** one cell cannot show that its column has changed, so the check now judges each sampled file. **Cost:** `Predictor` no longer has it.
 
-Since 0.5.0 `Predictor` accepts such text only for a model with a list separator, because it [may also be a joined list](joined-list-not-refused.md).
+Since 0.5.0 `Predictor` accepts such a new element only for a model with a list separator, because it [may also be a joined list](joined-list-not-refused.md).

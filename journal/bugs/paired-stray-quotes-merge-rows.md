@@ -19,3 +19,5 @@ Two lines of which one has the wrong number of columns stay one row, since only 
 **Cost in 0.4.0:** none: 3,000 generated files with multiline cells and 3,000 with Spark's escapes have the same row counts and refusals as before.
 
 **Fix in 0.5.0:** the row is refused, with both options, unless the sample or the model shows that [quotes enclose cells](../infer-once.md).
+
+[An independent review](../review-of-input-0.5.0.md) agrees that no further fix exists.

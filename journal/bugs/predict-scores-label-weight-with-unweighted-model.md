@@ -1,10 +1,11 @@
 # `predict` scores `LABEL:WEIGHT` as a feature if the model was trained without weights
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/input/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`
+- **Test:** `tests/cluster/input/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_of_one_label_are_no_features_for_a_model_without_weights`
+- **Known issue:** For a model without weights, `predict` scores `label:weight` as a feature if a file's first 16 KiB have only one label or one weight. Pass `--weight-column label`.
 
 1,261 of 5,000 predictions were wrong, because `1:3` was read as the feature 1. [The detection](predict-libsvm-weights.md) ran only for a model with weights.
 
@@ -16,5 +17,6 @@ No fix is possible: for a model with the features 1 and 2, `1:3 2:1` is both a l
 
 **Cost in 0.4.0:** unlabeled rows that start with a real feature 1, or a tenth of them with an unknown feature 0 instead, need a label.
 
-**Fix in 0.5.0:** rows that are valid both ways, and start with more than one index, [require](../infer-once.md) `--weight-column label` or `--unlabeled`. Neither the model's
-weights nor repeated indexes count as evidence. Rows that all start with one index are read as the schema says, without weights, as dense unlabeled rows must be.
+**Fix in 0.5.0:** rows whose labels and weights vary require `--weight-column label` or `--unlabeled`, unless [one reading is excluded](../review-of-input-0.5.0.md).
+
+**Open:** rows with one label or one weight are read as the schema says, without weights. They have the bytes of dense or one-hot unlabeled rows, so no fix exists.

@@ -15,3 +15,5 @@ the two rows `x`, `"p` and `q`, `r"`. A refusal would meet the unquoted logs wit
 
 **Fix in 0.5.0:** the lines are refused, with both options, unless [the sample shows](../infer-once.md) stray quotes. If it shows nothing about quotes and each line has a
 label, they stay rows, as documented: a refusal would stop labeled logs with two stray quotes, and the other reading needs a label inside the quoted cell.
+
+[An independent review](../review-of-input-0.5.0.md) agrees that no further fix exists.

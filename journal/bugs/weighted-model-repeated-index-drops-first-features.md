@@ -14,4 +14,5 @@ files, which are scored correctly today, and was not tried.
 
 **Cost in 0.4.0:** none.
 
-**Fix in 0.5.0:** [that refusal](../infer-once.md). A file in the model's own format needs `--weight-column label`, unless some row is valid only with a label.
+**Fix in 0.5.0:** that refusal. A repeated token is no evidence unless every row has one; an index with two values [still is](../review-of-input-0.5.0.md), so most files
+in the model's own layout need no option.
