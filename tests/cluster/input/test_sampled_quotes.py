@@ -12,8 +12,8 @@ def read_keys(path, **options):
     return [key for examples in spotps.read_examples(path, **options) for key in examples.keys]
 
 
-@pytest.mark.parametrize("rows", ['1,"\\\\d, e",a\n0,f,b\n', '1,"\\\\d, 55\\" tv",a\n0,"""f""",b\n'],
-                         ids=["enclosing", "double"])
+@pytest.mark.parametrize("rows", [
+    '1,"\\\\d, e",a\n0,f,b\n', '1,"\\\\d, 55\\" tv",a\n0,"""f""",b\n'], ids=["enclosing", "double"])
 def test_backslashes_in_an_ignored_column_need_no_option(tmp_path, rows):
     path = tmp_path / "rows.csv"
     path.write_text("label,note,site\n" + rows)
