@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <ranges>
+#include <utility>
 
 namespace spotps::coordinator {
 namespace {
@@ -85,9 +85,9 @@ RateMeter::Work RateMeter::compute_rates(base::Duration window, Gap skipped_gap,
   };
   const double window_seconds = std::min(base::to_seconds(window), get_age_seconds(start_time_));
   Work rates;
-  for (const Sample& sample : samples_ | std::views::reverse) {
+  for (const Sample& sample : samples_) {
     const double age_seconds = get_age_seconds(sample.time);
-    if (age_seconds >= window_seconds) break;
+    if (age_seconds >= window_seconds) continue;
     // A Hann window, whose integral is 1.
     rates.add_work(
         sample.work,
