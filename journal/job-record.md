@@ -13,18 +13,18 @@ of them exited with 0 for the wrong input.
 
 - The command with the job's fingerprint resumes it. Nothing is planned again, unless a long file list is lost.
 - Any other command needs `--job-id`. It gets the model of the recorded input, and may change the output, move files or replace the validation rows.
-- The model takes its input fingerprints from the record, and not from the listing of the command that exports it.
+- The model has two sets of input fingerprints: those of the submission, and those of the last resume if they differ.
 - Validation rows are converted once, and only the copy is scored.
 
 ## Options
 
-These were decided by reasoning and by the existing tests; only the chosen ones were built.
+These were decided by reasoning and by the existing tests; unless noted, only the chosen ones were built.
 
 | Question | Chosen | Rejected |
 |---|---|---|
 | The explicit interface | One option on the job's own command | A `resume` command with `--relocate OLD=NEW`: it needs the gate's limits, the worker command and the cluster's options again, so it would repeat `train` and `submit`. |
-| A resume that never looks at the input | It checks the recorded files, and lists `--data` only if some are gone. A bucket's listing also replaces a request for each object, but may be denied. | No check: a nightly command whose glob now matches other files would publish the previous night's model with 0. |
-| A repetition after the input was deleted | The resume that finds files gone, and no new ones, records the remaining listing. | Only the job's listing: a sealed job without input exits with 0 once, and its repetition with 1. |
+| A resume that never looks at the input | It checks the recorded files, and needs a listing of `--data` only if some are gone. A bucket's listing also replaces a request for each object, but may be denied. | No check: a nightly command whose glob now matches other files would publish the previous night's model with 0. |
+| A repetition of a resume | Every resume records what it could list, beside the submission's listing. | Only the job's listing: a resume exits with 0 once, and its repetition with 1. Replacing it only if files are gone: built first, and [wrong](review-of-jobs-0.5.0.md). |
 | Which command ends the job | The log has the output of the last resume. | The lease, which a failover loses. No owner: a repeated published command would end another output's export. |
 | After `--job-id` has moved files | The job needs `--job-id` from then on. | Admitting the first command again: its paths may hold the next night's files, while the record's archived ones are intact. |
 | The form of the copy | The binary format; a second file if `--init-model` has columns that the job drops | The files' bytes: partitions are in their paths, and text is 2.7 times as large on Criteo rows. |
@@ -47,5 +47,4 @@ What has gone is every comparison that could accept a command on partial evidenc
 
 ## Cost
 
-A resume that ignored a late file exits with 0, and its repetition with 1, because the model lacks that file. Release 0.4.0 recorded the file as part
-of the model's input. A job is no longer submitted if its validation rows cannot be read or copied.
+A resume lists `--data` and hashes its new local files, as in release 0.4.0. A job is no longer submitted if its validation rows cannot be read or copied.

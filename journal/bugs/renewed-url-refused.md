@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the operator's tools
-- **Test:** `tests/cluster/jobs/test_command_identity.py::test_token_of_a_url_without_an_etag_can_be_renewed`, `test_expired_url_of_an_earlier_release_is_renewed_only_with_the_job_id`, `tests/cluster/jobs/test_upgraded_commands.py::test_other_version_of_a_compressed_file_needs_the_job_id`
-- **Known issue:** A job of 0.1.0 on compressed URLs cannot be trained further if its conversions are lost and the URLs have new signatures.
+- **Test:** `tests/cluster/jobs/test_command_identity.py::test_token_of_a_url_without_an_etag_can_be_renewed`, `test_expired_url_of_an_earlier_release_is_renewed_only_with_the_job_id`, `tests/cluster/jobs/test_upgraded_commands.py::test_other_version_of_a_compressed_file_needs_the_job_id`, `test_job_of_0_1_0_converts_another_version_of_a_file_again` (expected to fail)
+- **Known issue:** A job of 0.1.0 on compressed input cannot be trained further if its conversions are lost and its URLs have new signatures, or its files new modification times.
 
 Both resumes exited with 6, so the job could only be discarded. Without a version, an earlier release's job has recorded only a size, which cannot
 tell `?token=2` from `?day=2`. Release 0.1.0 recorded a converted file's source only as a hash in the conversion's name, which includes the query.

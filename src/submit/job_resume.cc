@@ -112,19 +112,24 @@ Status check_job_input(const JobCommand& command, const pb::Workload& workload, 
     spdlog::warn("{} of the job's {} files are gone; it pauses if a worker needs one of them",
                  *lost_file_count, file_count);
   }
+  if (command.run.job_id != 0) return {};
   const bool is_intact = *lost_file_count == 0 && file_count > 0;
-  if (command.run.job_id != 0 || (is_intact && !spec.submission().input_fingerprints().empty())) {
-    return {};
-  }
   const auto listed_files = list_input(command.job.input, command.run);
-  if (!listed_files.ok()) return make_unverified_input_error(spec, listed_files.status());
-  const pb::InputFile* new_file = find_new_file(*listed_files, workload);
-  // A repetition of this command finds only the remaining files.
-  if (new_file == nullptr) record_input_fingerprints(command.run, *listed_files, workload, spec);
-  if (new_file == nullptr || is_intact) return {};
-  return make_error(kOtherJobUnfinished,
-                    "--data lacks {} of its {} files and has new ones such as {}", *lost_file_count,
-                    file_count, object_store::redact_location(new_file->location()));
+  if (!listed_files.ok()) {
+    return is_intact ? Status() : make_unverified_input_error(spec, listed_files.status());
+  }
+  if (const pb::InputFile* new_file = find_new_file(*listed_files, workload)) {
+    const std::string location = object_store::redact_location(new_file->location());
+    if (!is_intact) {
+      return make_error(kOtherJobUnfinished,
+                        "--data lacks {} of its {} files and has new ones such as {}",
+                        *lost_file_count, file_count, location);
+    }
+    spdlog::warn("job {} ignores the files that --data has gained since its submission, such as {}",
+                 spec.job_id(), location);
+  }
+  record_resume_fingerprints(command.run, *listed_files, workload, spec);
+  return {};
 }
 
 Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec, bool is_sealed) {

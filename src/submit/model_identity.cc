@@ -1,6 +1,7 @@
 #include "submit/model_identity.h"
 
 #include <array>
+#include <map>
 
 #include "base/hash.h"
 #include "data/input_files.h"
@@ -17,6 +18,19 @@ constexpr const char* kInputSetting = "input-fingerprint";
 constexpr const char* kWorkerCommandSetting = "details-fingerprint";
 constexpr const char* kLocalContentSetting = "local-content-fingerprint";
 constexpr const char* kUnversionedUrlsSetting = "unversioned-url-fingerprint";
+// Precedes the names of the input fingerprints of the job's last resume, if they differ.
+constexpr std::string_view kResumePrefix = "resume-";
+
+using Fingerprints = std::map<std::string, std::string>;
+
+// Returns the settings whose names start with prefix, without it.
+Fingerprints select_fingerprints(const pb::ModelMetadata& metadata, std::string_view prefix) {
+  Fingerprints fingerprints;
+  for (const auto& [name, value] : metadata.job_settings()) {
+    if (name.starts_with(prefix)) fingerprints[name.substr(prefix.size())] = value;
+  }
+  return fingerprints;
+}
 
 std::string format_hash(uint64_t hash) { return fmt::format("{:016x}", hash); }
 
@@ -64,12 +78,12 @@ auto list_url_settings(const RunOptions& run) {
 }
 
 // Other queries that answer with the same contents are signatures of an unknown scheme.
-bool has_recorded_urls(const RunOptions& run, const pb::ModelMetadata& metadata) {
+bool has_recorded_urls(const RunOptions& run, const Fingerprints& fingerprints) {
   return std::ranges::all_of(list_url_settings(run), [&](const auto& url_setting) {
     const auto& [name, locations] = url_setting;
     const std::vector<std::string> urls = select_urls_with_queries(*locations);
-    const auto entry = metadata.job_settings().find(name);
-    if (entry == metadata.job_settings().end()) return urls.empty();
+    const auto entry = fingerprints.find(name);
+    if (entry == fingerprints.end()) return urls.empty();
     return entry->second.starts_with(compute_url_fingerprint(*locations, {})) ||
            entry->second.ends_with(
                compute_url_fingerprint(*locations, hash_readable_urls(urls, run.stop_token)));
@@ -77,8 +91,7 @@ bool has_recorded_urls(const RunOptions& run, const pb::ModelMetadata& metadata)
 }
 
 // A local file's time, unlike an ETag, can stay the same when its bytes change.
-Result<bool> has_recorded_input(const RunOptions& run, const pb::ModelMetadata& metadata) {
-  const auto& settings = metadata.job_settings();
+Result<bool> has_recorded_input(const RunOptions& run, const Fingerprints& settings) {
   if (!settings.contains(kInputSetting)) return false;
   ASSIGN_OR_RETURN(const auto files,
                    list_input({.locations = run.command_identity.input_locations}, run));
@@ -93,6 +106,39 @@ Result<bool> has_recorded_input(const RunOptions& run, const pb::ModelMetadata& 
   return !settings.contains(kUnversionedUrlsSetting) ||
          settings.at(kUnversionedUrlsSetting) ==
              compute_url_fingerprint(urls, hash_readable_urls(urls, run.stop_token));
+}
+
+Fingerprints compute_input_fingerprints(const RunOptions& run,
+                                        const std::vector<pb::InputFile>& listed_files,
+                                        const pb::Workload& workload) {
+  UrlHashes recorded_hashes;
+  for (const pb::InputFile* file : list_recorded_files(workload)) {
+    if (file->url_content_hash() != 0) recorded_hashes[file->location()] = file->url_content_hash();
+  }
+  const auto hash_urls = [&](std::vector<std::string> urls) {
+    std::erase_if(urls, [&](const std::string& url) { return recorded_hashes.contains(url); });
+    UrlHashes hashes = hash_readable_urls(urls, run.stop_token);
+    hashes.insert(recorded_hashes.begin(), recorded_hashes.end());
+    return hashes;
+  };
+  const InputListing listing(listed_files);
+  Fingerprints fingerprints;
+  fingerprints[kInputSetting] = format_hash(listing.hash);
+  for (const auto& [name, locations] : list_url_settings(run)) {
+    const std::vector<std::string> urls = select_urls_with_queries(*locations);
+    if (urls.empty()) continue;
+    fingerprints[name] = fmt::format("{} {}", compute_url_fingerprint(*locations, {}),
+                                     compute_url_fingerprint(*locations, hash_urls(urls)));
+  }
+  if (const std::vector<std::string>& urls = listing.unversioned_urls; !urls.empty()) {
+    fingerprints[kUnversionedUrlsSetting] = compute_url_fingerprint(urls, hash_urls(urls));
+  }
+  if (listing.local_files.empty()) return fingerprints;
+  const Result<uint64_t> hash =
+      data::hash_local_files(listing.local_files, workload.manifest(), run.stop_token);
+  // A file that has just been deleted must not block the job.
+  fingerprints[kLocalContentSetting] = hash.ok() ? format_hash(*hash) : "unknown";
+  return fingerprints;
 }
 
 uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& run) {
@@ -121,14 +167,19 @@ Result<std::string> describe_other_input(const RunOptions& run, const pb::ModelM
       return std::string("its release has recorded neither --worker-command nor a URL's query");
     }
   } else if (settings.at(kWorkerCommandSetting) !=
-                 format_hash(base::hash_bytes(identity.worker_command)) ||
-             !has_recorded_urls(run, metadata)) {
-    return std::string("its command had another --worker-command or a URL with another query");
+             format_hash(base::hash_bytes(identity.worker_command))) {
+    return std::string("its command had another --worker-command");
   }
-  ASSIGN_OR_RETURN(const bool has_same_input, has_recorded_input(run, metadata));
-  return std::string(has_same_input ? ""
-                                    : "files of --data have been added, changed or removed since "
-                                      "its job was submitted");
+  std::string reason = "its command had a URL with another query";
+  for (const std::string_view prefix : {std::string_view(), kResumePrefix}) {
+    const Fingerprints fingerprints = select_fingerprints(metadata, prefix);
+    if (fingerprints.empty()) continue;
+    if (settings.contains(kWorkerCommandSetting) && !has_recorded_urls(run, fingerprints)) continue;
+    ASSIGN_OR_RETURN(const bool has_same_input, has_recorded_input(run, fingerprints));
+    if (has_same_input) return std::string();
+    reason = "files of --data have been added, changed or removed since its job was submitted";
+  }
+  return reason;
 }
 
 }  // namespace
@@ -145,34 +196,23 @@ Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions
 void record_input_fingerprints(const RunOptions& run,
                                const std::vector<pb::InputFile>& listed_files,
                                const pb::Workload& workload, pb::JobSpec& spec) {
-  UrlHashes recorded_hashes;
-  for (const pb::InputFile* file : list_recorded_files(workload)) {
-    if (file->url_content_hash() != 0) recorded_hashes[file->location()] = file->url_content_hash();
-  }
-  const auto hash_urls = [&](std::vector<std::string> urls) {
-    std::erase_if(urls, [&](const std::string& url) { return recorded_hashes.contains(url); });
-    UrlHashes hashes = hash_readable_urls(urls, run.stop_token);
-    hashes.insert(recorded_hashes.begin(), recorded_hashes.end());
-    return hashes;
-  };
-  const InputListing listing(listed_files);
-  auto& fingerprints = *spec.mutable_submission()->mutable_input_fingerprints();
-  fingerprints.clear();
-  fingerprints[kInputSetting] = format_hash(listing.hash);
-  for (const auto& [name, locations] : list_url_settings(run)) {
-    const std::vector<std::string> urls = select_urls_with_queries(*locations);
-    if (urls.empty()) continue;
-    fingerprints[name] = fmt::format("{} {}", compute_url_fingerprint(*locations, {}),
-                                     compute_url_fingerprint(*locations, hash_urls(urls)));
-  }
-  if (const std::vector<std::string>& urls = listing.unversioned_urls; !urls.empty()) {
-    fingerprints[kUnversionedUrlsSetting] = compute_url_fingerprint(urls, hash_urls(urls));
-  }
-  if (listing.local_files.empty()) return;
-  const Result<uint64_t> hash =
-      data::hash_local_files(listing.local_files, workload.manifest(), run.stop_token);
-  // A file that has just been deleted must not block the job.
-  fingerprints[kLocalContentSetting] = hash.ok() ? format_hash(*hash) : "unknown";
+  const Fingerprints fingerprints = compute_input_fingerprints(run, listed_files, workload);
+  spec.mutable_submission()->mutable_input_fingerprints()->insert(fingerprints.begin(),
+                                                                  fingerprints.end());
+}
+
+void record_resume_fingerprints(const RunOptions& run,
+                                const std::vector<pb::InputFile>& listed_files,
+                                const pb::Workload& workload, pb::JobSpec& spec) {
+  auto& recorded = *spec.mutable_submission()->mutable_input_fingerprints();
+  Fingerprints submitted(recorded.begin(), recorded.end());
+  std::erase_if(submitted,
+                [](const auto& entry) { return entry.first.starts_with(kResumePrefix); });
+  recorded = {submitted.begin(), submitted.end()};
+  const Fingerprints fingerprints = compute_input_fingerprints(run, listed_files, workload);
+  if (fingerprints == submitted) return;
+  for (const auto& [name, value] : fingerprints)
+    recorded[std::string(kResumePrefix) + name] = value;
 }
 
 void store_model_identity(const CommandIdentity& identity, const pb::JobSpec& spec,

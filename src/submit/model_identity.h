@@ -21,6 +21,12 @@ void record_input_fingerprints(const RunOptions& run,
                                const std::vector<pb::InputFile>& listed_files,
                                const pb::Workload& workload, pb::JobSpec& spec);
 
+// Adds the fingerprints of what an admitted resume has listed, in place of an earlier resume's, so
+// that its repetition has the same exit status. listed_files may have rows that workload lacks.
+void record_resume_fingerprints(const RunOptions& run,
+                                const std::vector<pb::InputFile>& listed_files,
+                                const pb::Workload& workload, pb::JobSpec& spec);
+
 void store_model_identity(const CommandIdentity& identity, const pb::JobSpec& spec,
                           pb::ModelMetadata& metadata);
 

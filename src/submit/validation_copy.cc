@@ -1,5 +1,6 @@
 #include "submit/validation_copy.h"
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
@@ -111,13 +112,18 @@ Result<pb::Manifest> make_init_model_manifest(const RunOptions& options, const p
 
 // Returns the value of init_model_rows_hash. It is also 0 if --validation lacks a dropped feature.
 Result<uint64_t> write_init_model_file(const RunOptions& options, const pb::JobSpec& spec,
-                                       const pb::InputSchema& job_schema, uint64_t row_count) {
+                                       const pb::InputSchema& job_schema, uint64_t row_count,
+                                       bool has_changed_files) {
   ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
   ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(location));
   const pb::InputSchema& schema = metadata.input_schema();
   if (schema.format() == pb::FORMAT_DETECT ||
       std::ranges::includes(list_features(job_schema), list_features(schema))) {
     return uint64_t{0};
+  }
+  if (has_changed_files) {
+    return Status(ErrorCode::kFailedPrecondition,
+                  "--validation has changed, and its copy lacks the features that this job drops");
   }
   const auto manifest = make_init_model_manifest(options, spec, schema, options.validation_paths);
   const auto file = manifest.ok() ? write_file(options, spec, *manifest) : manifest.status();
@@ -132,6 +138,22 @@ Result<uint64_t> write_init_model_file(const RunOptions& options, const pb::JobS
                     row_count, file->row_count);
 }
 
+// Returns whether --validation still has the files of the copy that release 0.4.0 has left at path.
+bool has_files_of_earlier_copy(const RunOptions& options, const pb::JobSpec& spec,
+                               const std::string& path) {
+  const Result<std::string> listing = base::get_posix_file_system().read_file(path + ".listing");
+  const Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
+  if (!listing.ok() || !manifest.ok()) return false;
+  std::set<std::string> lines;
+  for (const pb::InputFile& stored_file : manifest->files()) {
+    const pb::InputFile& file = data::get_source_file(stored_file);
+    lines.insert(fmt::format("{}\t{} {}", base::hash_bytes(identify_location(file.location())),
+                             file.byte_count(), file.version()));
+  }
+  const std::set<std::string> recorded_lines = absl::StrSplit(*listing, '\n');
+  return lines == recorded_lines;
+}
+
 // Returns an empty message without --validation.
 Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::ModelSettings& model,
                                       const pb::JobSpec& spec) {
@@ -143,7 +165,9 @@ Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::Model
   const std::string earlier_copy =
       fmt::format("{}/validation-{:016x}.spotps", options.scratch_directory, copy.locations_hash());
   std::error_code error;
-  if (std::filesystem::exists(earlier_copy, error)) source.validation_paths = {earlier_copy};
+  const bool has_changed_files = std::filesystem::exists(earlier_copy, error) &&
+                                 !has_files_of_earlier_copy(options, spec, earlier_copy);
+  if (has_changed_files) source.validation_paths = {earlier_copy};
   const Result<pb::Manifest> manifest = make_validation_manifest(source, spec);
   RETURN_IF_ERROR(name_option("--validation", manifest.status()));
   RETURN_IF_ERROR(
@@ -153,7 +177,8 @@ Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::Model
   RETURN_IF_ERROR(name_option("--validation", file.status()));
   copy.set_rows_hash(file->rows_hash);
   if (has_warm_start(spec)) {
-    const auto hash = write_init_model_file(options, spec, manifest->schema(), file->row_count);
+    const auto hash = write_init_model_file(options, spec, manifest->schema(), file->row_count,
+                                            has_changed_files);
     if (hash.ok()) {
       copy.set_init_model_rows_hash(*hash);
     } else if (compares_with_initial_model(options, spec)) {

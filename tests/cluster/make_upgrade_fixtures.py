@@ -86,6 +86,11 @@ def write_input(job_name, arguments):
             '0,"a\\\\b,c",x\n1,"a\\\\b,c","55\\" tv"\n' * (upgrade_jobs.TEXT_ROW_COUNT // 2)))
     elif job_name == "label-weights":
         write_text(directory, has_values=False, has_weights=True)
+    elif job_name == "dropped-column":  # Only the column user predicts the label.
+        header, rows = "label,site,user\n", "1,a,x\n0,a,y\n1,b,x\n0,b,y\n"
+        (directory / "rows.csv").write_text(header + rows * (upgrade_jobs.TEXT_ROW_COUNT // 4))
+        Path("held-out.csv").write_text(header + rows + "bad\n" + rows * 349)
+        os.utime("held-out.csv", upgrade_jobs.INPUT_FILE_TIMES)
     elif job_name == "lr":
         write_text(directory, has_values=True, row_count=2400)
     if "--init-model" in arguments:
@@ -93,6 +98,9 @@ def write_input(job_name, arguments):
         initial_arguments = arguments[:index] + arguments[index + 2:]
         if job_name == "warm-start":  # Its wide table then has three load units.
             initial_arguments[initial_arguments.index("--clocks") + 1] = 20
+        if job_name == "dropped-column":
+            index = initial_arguments.index("--ignore-columns")
+            del initial_arguments[index:index + 2]
         train_model(initial_arguments, "initial")
     if job_name in ("text", "lr", "fm", "custom", "ftrl", "gzip", "sealed", "explicit-rate",
                     "admission", "validation"):
@@ -156,7 +164,9 @@ def make_archive(release, job_name):
     fingerprint = upgrade_jobs.encode_command_fingerprint(arguments, Path("out"))
     assert release == "0.1.0" or fingerprint in Path("out/cluster/job.pb").read_bytes()
     shutil.copytree("out/cluster", "unfinished/cluster")
-    train_model(arguments, "expected")
+    # The gate would reject that job's model.
+    options = ["--max-regression", "inf"] if job_name == "dropped-column" else []
+    train_model([*arguments, *options], "expected")
     Path("unfinished").rename("out")
     Path("train.log").unlink()
     if job_name.startswith("long-"):

@@ -22,6 +22,8 @@ INPUT_DIRECTORY = "/proc/self/cwd/input"
 INITIAL_MODEL_DIRECTORY = "/proc/self/cwd/initial"
 VALIDATION_PATH = f"{INPUT_DIRECTORY}/part-1.svm"
 HELD_OUT_PATH = "/proc/self/cwd/held-out.svm"
+HELD_OUT_TABLE_PATH = "/proc/self/cwd/held-out.csv"
+IGNORED_USER_SCHEMA = b"\x1a\x04user"  # The InputSchema of --ignore-columns user.
 TEXT_ROW_COUNT = 12_000
 PARQUET_ROW_COUNT = 100_000
 # A key from LOCAL_KEY_OFFSET on occurs only in the LOCAL_KEY_SPAN rows from its offset's index on.
@@ -80,7 +82,10 @@ def describe_jobs(release):
     if release == "0.4.0":
         jobs = {"text": jobs["text"], "spark-quotes": jobs["text"],
                 "label-weights": ["--model", "lr", *one_pass],
-                "validation": ["--model", "lr", *one_pass, "--validation", HELD_OUT_PATH]}
+                "validation": ["--model", "lr", *one_pass, "--validation", HELD_OUT_PATH],
+                "dropped-column": ["--model", "lr", *one_pass, "--max-bad-rows", 1, "--validation",
+                                   HELD_OUT_TABLE_PATH, "--init-model", INITIAL_MODEL_DIRECTORY,
+                                   "--ignore-columns", "user"]}
     elif release == "0.3.0":
         ftrl_tables = [tables[0], "sparse:float32:8:ftrl:l1=1:initial_stddev=0.1"]
         jobs = {"text": jobs["text"], "converted": jobs["text"],
@@ -118,6 +123,8 @@ def make_train_arguments(job_arguments, worker_count=2):
 def encode_command_fingerprint(job_arguments, output_directory):
     """Returns JobSpec.command_fingerprint with its tag, as release 0.2.0 computes it."""
     texts = ["", f"{INPUT_DIRECTORY}/"] if "--data" in job_arguments else [""]
+    if "--ignore-columns" in job_arguments:
+        texts[0] = IGNORED_USER_SCHEMA
     texts += [f"{output_directory.resolve()}/",
               f"{INITIAL_MODEL_DIRECTORY}/" if "--init-model" in job_arguments else ""]
     if "--validation" in job_arguments and "custom" in job_arguments:

@@ -1,5 +1,6 @@
 """The identical command resumes a job from its record. Any other must name it with --job-id."""
 
+import os
 import shutil
 
 import pytest
@@ -39,14 +40,41 @@ def test_resume_does_not_need_a_listing(storage, cluster, tmp_path):
     assert read_key_counts(tmp_path / "out") == {1: 10}
 
 
-def test_model_records_the_input_of_its_job_and_not_a_late_file(cluster, arguments, tmp_path):
+def test_resume_that_ignores_a_late_file_can_be_repeated(cluster, arguments, tmp_path):
     cluster.seal_job(*arguments)
-    (tmp_path / "input" / "day-2").write_bytes(make_rows(2))
-    cluster.run_submitter(*arguments).wait_for_success()
+    late_path = tmp_path / "input" / "day-2"
+    late_path.write_bytes(make_rows(2))
+    resume = cluster.run_submitter(*arguments)
+    assert resume.wait_for_exit() == 0 and f"such as {late_path}" in resume.read_log()
     assert read_key_counts(tmp_path / "out") == {1: 10}
-    assert cluster.run_submitter(*arguments).wait_for_exit() == 1
-    (tmp_path / "input" / "day-2").unlink()
     cluster.run_submitter(*arguments).wait_for_success()
+    late_path.write_bytes(make_rows(3))  # No command has been admitted with this input.
+    assert cluster.run_submitter(*arguments).wait_for_exit() == 1
+    late_path.unlink()
+    cluster.run_submitter(*arguments).wait_for_success()
+
+
+def test_resume_after_a_touch_can_be_repeated(cluster, arguments, tmp_path):
+    cluster.seal_job(*arguments)
+    os.utime(tmp_path / "input" / "day-1", (1, 1))
+    for _ in range(2):
+        cluster.run_submitter(*arguments).wait_for_success()
+
+
+def test_model_does_not_record_the_listing_of_an_earlier_resume(cluster, arguments, tmp_path):
+    path = tmp_path / "input" / "day-2"
+    path.write_bytes(make_rows(2))
+    cluster.abandon_job(*arguments)
+    path.rename(tmp_path / "absent")
+    submitter = cluster.start_submitter(*arguments)
+    wait_until(lambda: "resuming job" in submitter.read_log(), "the resume")
+    submitter.kill()
+    (tmp_path / "absent").rename(path)
+    for _ in range(2):
+        cluster.run_job(*arguments).wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {1: 10, 2: 10}
+    path.unlink()
+    assert cluster.run_submitter(*arguments).wait_for_exit() == 1
 
 
 def test_glob_with_other_files_gets_the_model_only_with_the_job_id(cluster, arguments, tmp_path):

@@ -3,6 +3,7 @@
 import gzip
 import json
 import shutil
+import sys
 
 import pytest
 
@@ -12,6 +13,13 @@ from storage_server import StorageServer
 
 TRAINING_ROWS = b"1 1:1\n0 2:1\n"
 INVERTED_ROWS = b"0 1:1\n1 2:1\n"
+CUSTOM_WORKER = """
+import spotps
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        unit.set_loss(0.1 * len(unit.examples))
+        unit.push()
+"""
 
 
 @pytest.fixture
@@ -77,6 +85,7 @@ def test_expired_url_still_rejects_the_model(storage, cluster, job_arguments, tm
     arguments = [*job_arguments, "--validation", f"{storage.url}/validation?Signature=1"]
     cluster.seal_job(*arguments)
     storage.select_request_fault = lambda request: "deny"
+    assert cluster.run_submitter(*arguments[:-1], tmp_path / "absent").wait_for_exit() == 1
     assert cluster.run_submitter(*arguments).wait_for_exit() == 3
     assert read_report(tmp_path / "out")["validation_example_count"] == 1400
 
@@ -112,6 +121,17 @@ def test_lost_copy_is_made_again_only_from_the_same_rows(cluster, arguments, tmp
         assert refusal.wait_for_exit() == 1 and "copy of --validation is lost" in refusal.read_log()
     (tmp_path / "hour-1").write_bytes(INVERTED_ROWS * 700)
     assert cluster.run_submitter(*arguments).wait_for_exit() == 3
+
+
+def test_refusal_names_how_to_finish_without_the_copy_and_its_files(cluster, arguments,
+                                                                    job_arguments, tmp_path):
+    cluster.seal_job(*arguments)
+    shutil.rmtree(tmp_path / "out")
+    for name in ("input", "hour-1", "hour-2"):
+        (tmp_path / name).unlink()
+    refusal = cluster.run_submitter(*arguments)
+    assert refusal.wait_for_exit() == 1 and "or omit --validation" in refusal.read_log()
+    cluster.run_submitter(*job_arguments, *cluster.get_job_id_arguments()).wait_for_success()
 
 
 @pytest.mark.parametrize("names, expected_row_count", [([], None), (["hour-2"], 200)])
@@ -158,3 +178,38 @@ def test_init_model_is_scored_on_the_copy_with_its_dropped_features(cluster, tmp
     assert report["validation_example_count"] == 1404
     assert report["validation_init_model_loss"] == pytest.approx(
         read_report(tmp_path / "initial")["validation_log_loss"], rel=1e-5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/custom-validation-is-not-pinned.md")
+def test_custom_job_resumes_after_its_validation_has_changed(cluster, start_process, arguments,
+                                                             tmp_path):
+    arguments += ["--model", "custom", "--table", "sums:int64:1:add"]
+    cluster.abandon_job(*arguments)
+    (tmp_path / "hour-1").write_bytes(TRAINING_ROWS * 50)
+    start_process([sys.executable, "-c", CUSTOM_WORKER], {"SPOTPS_COORDINATORS": cluster.address})
+    assert cluster.run_submitter(*arguments).wait_for_exit() == 0
+    assert read_report(tmp_path / "out")["validation_example_count"] == 1600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/validation-copy-is-not-restored.md")
+@pytest.mark.parametrize("fault", ["truncated", "lost before a late file"])
+def test_copy_is_restored_from_its_intact_files(cluster, arguments, tmp_path, fault):
+    cluster.seal_job(*arguments)
+    (path,) = (tmp_path / "out").rglob("validation-*")
+    if fault == "truncated":
+        path.write_bytes(path.read_bytes()[:100])
+    else:
+        path.unlink()
+        (tmp_path / "hour-3").write_bytes(TRAINING_ROWS)
+    assert cluster.run_submitter(*arguments).wait_for_exit() == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/validation-copy-outlives-its-job.md")
+def test_cancellation_without_a_submitter_removes_the_copy(storage, cluster, arguments):
+    arguments[3] = "s3://bucket/out"
+    cluster.abandon_job(*arguments)
+    cluster.run_command("cancel").check_returncode()
+    assert [name for name in storage.objects if "validation" in name] == []

@@ -84,11 +84,13 @@ def test_compressed_file_with_one_other_label_is_refused(extract_job, tmp_path):
     assert train.wait_for_exit() == 6 and "the versions of its files" in train.read_log()
 
 
-def test_job_of_0_4_0_ignores_a_new_file_and_its_model_does_not_claim_it(extract_job, tmp_path):
+def test_job_of_0_4_0_ignores_a_new_file_and_its_resume_can_be_repeated(extract_job, tmp_path):
     job = extract_job("0.4.0", "text")
     (tmp_path / "input" / "late").write_text("1 99999:1\n")
     job.start_train().wait_for_success()
     job.check_model()
+    job.start_train().wait_for_success()
+    (tmp_path / "input" / "later").write_text("1 99999:1\n")
     assert job.start_train().wait_for_exit() == 1
 
 
@@ -99,6 +101,35 @@ def test_job_of_0_4_0_is_judged_on_its_copy_of_the_validation_rows(extract_job, 
         job.start_train().wait_for_success()
     report = json.loads((tmp_path / "out" / "report.json").read_text())
     assert report["validation_example_count"] == 1000
+
+
+def test_job_of_0_4_0_compares_its_init_model_only_on_the_copied_rows(extract_job, tmp_path):
+    """The job drops the column user, and its --validation has a malformed row."""
+    job = extract_job("0.4.0", "dropped-column")
+    path = tmp_path / "held-out.csv"
+    rows = path.read_text()
+    path.write_text(rows.replace("bad\n", "").replace(",x", ",y"))
+    refusal = job.start_train()
+    assert refusal.wait_for_exit() == 1 and "--max-regression inf" in refusal.read_log()
+    path.write_text(rows)
+    os.utime(path, upgrade_jobs.INPUT_FILE_TIMES)
+    assert job.start_train().wait_for_exit() == 3
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    assert report["validation_example_count"] == 1400 and report["validation_init_model_loss"] < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/renewed-url-refused.md")
+def test_job_of_0_1_0_converts_another_version_of_a_file_again(extract_job, tmp_path):
+    """A new modification time changes a conversion's name as a URL's new signature does."""
+    job = extract_job("0.1.0", "gzip")
+    for path in (tmp_path / "input").iterdir():
+        path.touch()
+    job.arguments += job.get_job_id_arguments()
+    train = job.start_train()
+    wait_until(lambda: "resuming job" in train.read_log(), "the resume")
+    assert "files are gone" not in train.read_log()  # Otherwise the job pauses after two minutes.
+    train.wait_for_success()
+    job.check_model()
 
 
 def test_other_init_model_is_not_given_the_job(extract_job, start_nodes, tmp_path):
