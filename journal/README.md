@@ -92,6 +92,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The cluster outlives its jobs, and a job that cannot go on pauses](job-life-cycle.md)
 - [A job is a record, and any other command names it](job-record.md)
 - [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
+- [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
 - [Unattended nights](unattended-nights.md)
 - [The submitter exports the model and loads a warm start](submitter-exports-and-loads.md)
 - [Models in the bucket](models-in-the-bucket.md)
