@@ -17,6 +17,9 @@ target_link_libraries(predictor_speed PRIVATE spotps_models)
 add_executable(server_stages server_stages.cc)
 target_link_libraries(server_stages PRIVATE spotps_server)
 
+add_executable(window_step window_step.cc)
+target_link_libraries(window_step PRIVATE spotps_table)
+
 add_executable(worker_stages worker_stages.cc)
 target_link_libraries(worker_stages PRIVATE spotps_submit)
 target_include_directories(worker_stages PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -6,7 +6,7 @@ namespace spotps::protocol {
 
 constexpr uint32_t kJobSpecFormatVersion = 3;
 // The JobSpec::rule_version of new jobs.
-constexpr uint32_t kRuleVersion = 1;
+constexpr uint32_t kRuleVersion = 2;
 
 // Whether the job is of release 0.1.0 or 0.2.0. The coordinator admits no worker and commits
 // nothing until a JobResumed record has its converted spec. So every commit before that record is

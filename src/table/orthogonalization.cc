@@ -3,142 +3,168 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <cstring>
+#include <numeric>
 
-#include "base/scratch_array.h"
 #include "base/vectorize.h"
+#include "table/matrix_products.h"
 
 namespace spotps::table {
 namespace {
 
-constexpr size_t kTileColumnCount = 16;
+constexpr uint32_t kFirstGramRuleVersion = 2;
 
-// A tile has 8 vectors, which hide the latency of their additions.
-constexpr size_t count_tile_rows(size_t lane_count) { return 8 * lane_count / kTileColumnCount; }
-
-// Row-major, and padded with zeros to whole tiles.
-struct PaddedMatrix {
-  PaddedMatrix(size_t min_row_count, size_t min_column_count)
-      : row_count(pad_count(min_row_count)), column_count(pad_count(min_column_count)) {
-    values.reset(row_count * column_count);
-    std::ranges::fill(values, 0.0F);
-  }
-
-  static size_t pad_count(size_t count) {
-    return (count + kTileColumnCount - 1) / kTileColumnCount * kTileColumnCount;
-  }
-  float& at(size_t row, size_t column) { return values[row * column_count + column]; }
-  const float& at(size_t row, size_t column) const { return values[row * column_count + column]; }
-
-  size_t row_count;
-  size_t column_count;
-  base::ScratchArray<float> values;  // A vector that spans two cache lines takes two loads.
-};
-
-// Stores a tile of left * right, or of transpose(left) * right. Each element is summed in ascending
-// order of the inner index, in a vector lane of its own, so its bits do not depend on kLaneCount.
-template <size_t kLaneCount, bool kTransposesLeft>
-void multiply_tile(const PaddedMatrix& left, const PaddedMatrix& right, size_t row, size_t column,
-                   PaddedMatrix& product) {
-  constexpr size_t kPartCount = kTileColumnCount / kLaneCount;
-  constexpr size_t kRowCount = count_tile_rows(kLaneCount);
-  using Lanes [[gnu::vector_size(kLaneCount * sizeof(float))]] = float;
-  Lanes sums[kRowCount][kPartCount] = {};
-  for (size_t inner = 0; inner < right.row_count; ++inner) {
-    for (size_t part = 0; part < kPartCount; ++part) {
-      Lanes factors;
-      std::memcpy(&factors, &right.at(inner, column + part * kLaneCount), sizeof(factors));
-      for (size_t offset = 0; offset < kRowCount; ++offset) {
-        sums[offset][part] +=
-            (kTransposesLeft ? left.at(inner, row + offset) : left.at(row + offset, inner)) *
-            factors;
-      }
-    }
-  }
-  for (size_t offset = 0; offset < kRowCount; ++offset) {
-    std::memcpy(&product.at(row + offset, column), sums[offset], sizeof(sums[offset]));
-  }
-}
-
-template <size_t kLaneCount>
-void multiply_matrices(const PaddedMatrix& left, const PaddedMatrix& right, PaddedMatrix& product) {
-  for (size_t row = 0; row < product.row_count; row += count_tile_rows(kLaneCount)) {
-    for (size_t column = 0; column < product.column_count; column += kTileColumnCount) {
-      multiply_tile<kLaneCount, false>(left, right, row, column, product);
-    }
-  }
-}
-
-// Stores transpose(matrix) * matrix, which is symmetric to the last bit.
-template <size_t kLaneCount>
-void compute_gram_matrix(const PaddedMatrix& matrix, PaddedMatrix& gram) {
-  for (size_t column = 0; column < gram.column_count; column += kTileColumnCount) {
-    for (size_t row = 0; row < column + kTileColumnCount; row += count_tile_rows(kLaneCount)) {
-      multiply_tile<kLaneCount, true>(matrix, matrix, row, column, gram);
-    }
-    for (size_t index = column; index < column + kTileColumnCount; ++index) {
-      for (size_t other = 0; other < column; ++other) gram.at(index, other) = gram.at(other, index);
-    }
-  }
-}
+// Muon's iteration is X = X p(G), where G = transpose(X) X and p has these coefficients.
+constexpr std::array<float, 3> kCoefficients = {3.4445F, -4.775F, 2.0315F};
+constexpr int kIterationCount = 5;
+// Each iteration on G multiplies its rounding errors by 12, so it is recomputed after this many.
+constexpr int kRestartIterationCount = 3;
 
 // Sets target to target_factor * target + source_factor * source.
 void combine_matrices(float target_factor, PaddedMatrix& target, float source_factor,
                       const PaddedMatrix& source) {
-  for (size_t index = 0; index < target.values.size(); ++index) {
-    target.values[index] =
-        target_factor * target.values[index] + source_factor * source.values[index];
+  for (size_t row = 0; row < target.get_row_count(); ++row) {
+    float* const targets = target.get_row(row);
+    const float* const sources = source.get_row(row);
+    for (size_t column = 0; column < target.get_column_count(); ++column) {
+      targets[column] = target_factor * targets[column] + source_factor * sources[column];
+    }
   }
 }
 
-// Muon's quintic iteration, at a cost that is quadratic in the column count. Requires singular
-// values of at most 1.
-template <size_t kLaneCount>
-SPOTPS_VECTORIZED [[gnu::flatten]] void iterate_newton_schulz(PaddedMatrix& matrix) {
-  constexpr int kIterationCount = 5;
-  constexpr std::array<float, 3> kCoefficients = {3.4445F, -4.775F, 2.0315F};
-  PaddedMatrix gram(matrix.column_count, matrix.column_count);
-  PaddedMatrix polynomial(matrix.column_count, matrix.column_count);
-  PaddedMatrix product(matrix.row_count, matrix.column_count);
+// The iteration of rule versions before kFirstGramRuleVersion.
+template <typename Products>
+void iterate_on_matrix(PaddedMatrix& matrix) {
+  const size_t side = matrix.get_column_count();
+  PaddedMatrix gram(side, side);
+  PaddedMatrix polynomial(side, side);
+  PaddedMatrix product(matrix.get_row_count(), side);
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
-    compute_gram_matrix<kLaneCount>(matrix, gram);
-    compute_gram_matrix<kLaneCount>(gram, polynomial);
+    Products::multiply_symmetric(matrix, matrix, gram);
+    Products::multiply_symmetric(gram, gram, polynomial);
     combine_matrices(kCoefficients[2], polynomial, kCoefficients[1], gram);
-    multiply_matrices<kLaneCount>(matrix, polynomial, product);
+    Products::multiply(matrix, polynomial, product);
     combine_matrices(kCoefficients[0], matrix, 1, product);
   }
 }
 
+// The next G is p(G) G p(G), and the result is X times the product of all p(G). So few
+// products have X's long side. The others are of polynomials in one G, and thus symmetric.
+template <typename Products>
+void iterate_on_gram_matrix(PaddedMatrix& matrix) {
+  const size_t side = matrix.get_column_count();
+  PaddedMatrix gram(side, side);
+  PaddedMatrix polynomial(side, side);
+  PaddedMatrix transform(side, side);
+  PaddedMatrix scratch(side, side);
+  PaddedMatrix product(matrix.get_row_count(), side);
+  for (const int count : {kRestartIterationCount, kIterationCount - kRestartIterationCount}) {
+    Products::multiply_symmetric(matrix, matrix, gram);
+    for (int iteration = 0; iteration < count; ++iteration) {
+      Products::multiply_symmetric(gram, gram, polynomial);
+      combine_matrices(kCoefficients[2], polynomial, kCoefficients[1], gram);
+      for (size_t index = 0; index < side; ++index) {
+        polynomial.get_row(index)[index] += kCoefficients[0];
+      }
+      if (iteration + 1 < count) {
+        Products::multiply_symmetric(gram, polynomial, scratch);
+        Products::multiply_symmetric(polynomial, scratch, gram);
+      }
+      if (iteration > 0) Products::multiply_symmetric(transform, polynomial, scratch);
+      std::swap(transform, iteration > 0 ? scratch : polynomial);
+    }
+    Products::multiply(matrix, transform, product);
+    std::swap(matrix, product);
+  }
+}
+
+// Value i is added to partial sum i % kSumCount.
+template <size_t kSumCount>
 void normalize_values(std::span<float> values) {
-  double squared_norm = 0;
-  for (const double value : values) squared_norm += value * value;
+  std::array<double, kSumCount> sums = {};
+  const auto add_squares = [&](size_t first_index, size_t count) {
+#pragma GCC unroll 1
+    for (size_t offset = 0; offset < count; ++offset) {
+      const double value = values[first_index + offset];
+      sums[offset] += value * value;
+    }
+  };
+  size_t index = 0;
+  for (; index + kSumCount <= values.size(); index += kSumCount) add_squares(index, kSumCount);
+  add_squares(index, values.size() - index);
+  const double squared_norm = std::accumulate(sums.begin(), sums.end(), 0.0);
   if (squared_norm == 0) return;
   const double scale = 1 / std::sqrt(squared_norm);
   for (float& value : values) value = static_cast<float>(value * scale);
 }
 
+template <typename Vectors>
+void orthogonalize_with(std::span<float> values, size_t row_count, size_t column_count,
+                        uint32_t rule_version) {
+  using Products = MatrixProducts<Vectors, /*kFusesProducts=*/true>;
+  const bool uses_gram_iteration = rule_version >= kFirstGramRuleVersion;
+  uses_gram_iteration ? normalize_values<32>(values) : normalize_values<1>(values);
+  if (row_count == 1 || column_count == 1) return;
+  // The cost is cubic in the column count, so a wide or square matrix is transposed.
+  const bool is_tall = row_count > column_count;
+  const auto [short_count, long_count] = std::minmax(row_count, column_count);
+  PaddedMatrix matrix(long_count, short_count);
+  for (size_t row = 0; row < matrix.get_row_count(); ++row) {
+    std::fill(matrix.get_row(row) + (row < long_count ? short_count : 0),
+              matrix.get_row(row) + matrix.get_column_count(), 0.0F);
+  }
+  if (is_tall) {
+    for (size_t row = 0; row < row_count; ++row) {
+      std::copy_n(&values[row * column_count], column_count, matrix.get_row(row));
+    }
+  } else {
+    Products::copy_transposed(values.data(), column_count, short_count, long_count,
+                              matrix.get_row(0), matrix.get_stride());
+  }
+  uses_gram_iteration
+      ? iterate_on_gram_matrix<Products>(matrix)
+      : iterate_on_matrix<MatrixProducts<Vectors, /*kFusesProducts=*/false>>(matrix);
+  if (is_tall) {
+    for (size_t row = 0; row < row_count; ++row) {
+      std::copy_n(matrix.get_row(row), column_count, &values[row * column_count]);
+    }
+  } else {
+    Products::copy_transposed(matrix.get_row(0), matrix.get_stride(), long_count, short_count,
+                              values.data(), column_count);
+  }
+}
+
+#if defined(__x86_64__)
+[[gnu::target("avx2,fma"), gnu::flatten]] void orthogonalize_with_avx2(auto... arguments) {
+  orthogonalize_with<Avx2Vectors>(arguments...);
+}
+
+[[gnu::target("avx512f"), gnu::flatten]] void orthogonalize_with_avx512(auto... arguments) {
+  orthogonalize_with<Avx512Vectors>(arguments...);
+}
+#endif
+
 }  // namespace
 
-void orthogonalize_matrix(std::span<float> values, size_t row_count, size_t column_count) {
-  normalize_values(values);
-  if (row_count == 1 || column_count == 1) return;
-  // A wide or square matrix is transposed.
-  const auto [short_count, long_count] = std::minmax(row_count, column_count);
-  const size_t short_stride = row_count > column_count ? 1 : column_count;
-  const size_t long_stride = row_count > column_count ? column_count : 1;
-  PaddedMatrix matrix(long_count, short_count);
-  for (size_t row = 0; row < long_count; ++row) {
-    for (size_t column = 0; column < short_count; ++column) {
-      matrix.at(row, column) = values[row * long_stride + column * short_stride];
-    }
+InstructionSet detect_instruction_set() {
+#if defined(__x86_64__)
+  if (base::has_avx2() && __builtin_cpu_supports("fma")) {
+    return base::has_avx512() ? InstructionSet::kAvx512 : InstructionSet::kAvx2;
   }
-  // GCC keeps a vector that is wider than the registers in memory, 5 times slower with AVX2.
-  base::has_avx512() ? iterate_newton_schulz<16>(matrix) : iterate_newton_schulz<8>(matrix);
-  for (size_t row = 0; row < long_count; ++row) {
-    for (size_t column = 0; column < short_count; ++column) {
-      values[row * long_stride + column * short_stride] = matrix.at(row, column);
-    }
+#endif
+  return InstructionSet::kPortable;
+}
+
+void orthogonalize_matrix(std::span<float> values, size_t row_count, size_t column_count,
+                          uint32_t rule_version, [[maybe_unused]] InstructionSet instruction_set) {
+#if defined(__x86_64__)
+  if (instruction_set == InstructionSet::kAvx512) {
+    return orthogonalize_with_avx512(values, row_count, column_count, rule_version);
   }
+  if (instruction_set == InstructionSet::kAvx2) {
+    return orthogonalize_with_avx2(values, row_count, column_count, rule_version);
+  }
+#endif
+  orthogonalize_with<PortableVectors>(values, row_count, column_count, rule_version);
 }
 
 }  // namespace spotps::table

@@ -1,6 +1,7 @@
 #include "table/window_optimizer.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstring>
 #include <span>
@@ -30,12 +31,16 @@ struct MatrixView {
   size_t first_column = 0;
   size_t end_column = 0;
 
-  // Calls visit with the index of each value in those columns.
+  // Calls visit with the index of each value in those columns. The calls must be independent.
   template <typename Visit>
   void for_each_index(Visit visit) const {
     const auto column_count = static_cast<size_t>(descriptor.column_count);
-    for (size_t offset = 0; offset < values.size(); offset += column_count) {
-      for (size_t column = first_column; column < end_column; ++column) visit(offset + column);
+    const bool has_all_columns = end_column - first_column == column_count;
+    const size_t stride = has_all_columns ? values.size() : column_count;
+    const size_t count = has_all_columns ? values.size() : end_column - first_column;
+    for (size_t offset = first_column; offset < values.size(); offset += stride) {
+#pragma GCC ivdep
+      for (size_t index = offset; index < offset + count; ++index) visit(index);
     }
   }
 };
@@ -89,40 +94,51 @@ float update_average(float average, float decay, float sample) {
   return decay * average + (1 - decay) * sample;
 }
 
-// A value without momentum, such as a padding vector, does not decay.
-SPOTPS_VECTORIZED [[gnu::flatten]] void update_momenta_and_decay(const MatrixView& matrix,
-                                                                 float decay) {
-  const float retained_fraction =
-      std::max(1 - decay * std::abs(matrix.descriptor.decay_scale), 0.0F);
-  matrix.for_each_index([&](size_t index) {
-    const float momentum =
-        update_average(matrix.momenta[index], kMomentumDecay, matrix.gradients[index]);
-    const bool is_negligible = std::abs(momentum) < kMinMomentum;
-    matrix.momenta[index] = is_negligible ? 0 : momentum;
-    matrix.values[index] *= is_negligible ? 1 : retained_fraction;
-  });
+float compute_retained_fraction(const MatrixView& matrix, float decay) {
+  return std::max(1 - decay * std::abs(matrix.descriptor.decay_scale), 0.0F);
 }
 
-SPOTPS_VECTORIZED void take_muon_step(const MatrixView& matrix, float learning_rate) {
+// Returns the new momentum.
+float update_momentum(const MatrixView& matrix, size_t index) {
+  const float momentum =
+      update_average(matrix.momenta[index], kMomentumDecay, matrix.gradients[index]);
+  return matrix.momenta[index] = std::abs(momentum) < kMinMomentum ? 0 : momentum;
+}
+
+// A value without momentum, such as a padding vector, does not decay.
+void update_value(const MatrixView& matrix, size_t index, float retained_fraction, float step) {
+  matrix.values[index] =
+      matrix.values[index] * (matrix.momenta[index] == 0 ? 1 : retained_fraction) - step;
+}
+
+SPOTPS_VECTORIZED [[gnu::flatten]] void take_muon_step(const MatrixView matrix, float learning_rate,
+                                                       float decay, uint32_t rule_version) {
   const std::span<float> directions = matrix.gradients;
   matrix.for_each_index([&](size_t index) {
-    directions[index] = update_average(matrix.momenta[index], kMomentumDecay, directions[index]);
+    directions[index] =
+        update_average(update_momentum(matrix, index), kMomentumDecay, directions[index]);
   });
   orthogonalize_matrix(directions, static_cast<size_t>(matrix.descriptor.row_count),
-                       static_cast<size_t>(matrix.descriptor.column_count));
+                       static_cast<size_t>(matrix.descriptor.column_count), rule_version);
+  const float retained_fraction = compute_retained_fraction(matrix, decay);
   const float step_size = learning_rate * matrix.descriptor.step_scale;
-  matrix.for_each_index(
-      [&](size_t index) { matrix.values[index] -= step_size * directions[index]; });
+  matrix.for_each_index([&](size_t index) {
+    update_value(matrix, index, retained_fraction, step_size * directions[index]);
+  });
 }
 
-void take_adam_step(const MatrixView& matrix, float* second_moments,
-                    std::span<const float, 2> bias_corrections, float learning_rate) {
+SPOTPS_VECTORIZED [[gnu::flatten]] void take_adam_step(const MatrixView matrix,
+                                                       float* second_moments,
+                                                       std::array<float, 2> bias_corrections,
+                                                       float learning_rate, float decay) {
+  const float retained_fraction = compute_retained_fraction(matrix, decay);
   matrix.for_each_index([&](size_t index) {
     const float gradient = matrix.gradients[index];
     second_moments[index] =
         update_average(second_moments[index], kSecondMomentDecay, gradient * gradient);
-    matrix.values[index] -= learning_rate / bias_corrections[0] * matrix.momenta[index] /
-                            (std::sqrt(second_moments[index] / bias_corrections[1]) + kAdamEpsilon);
+    update_value(matrix, index, retained_fraction,
+                 learning_rate / bias_corrections[0] * update_momentum(matrix, index) /
+                     (std::sqrt(second_moments[index] / bias_corrections[1]) + kAdamEpsilon));
   });
 }
 
@@ -173,9 +189,10 @@ void WindowOptimizer::take_step(std::byte* row, int64_t previous_window_number,
     bias_corrections[0] = update_average(bias_corrections[0], kMomentumDecay, 1);
     bias_corrections[1] = update_average(bias_corrections[1], kSecondMomentDecay, 1);
     for (const MatrixView& matrix : matrices) {
-      update_momenta_and_decay(matrix, learning_rate_ * weight_decay_);
-      take_adam_step(matrix, matrix.momenta.data() + layout_.dimension, bias_corrections,
-                     learning_rate_);
+      take_adam_step(matrix, matrix.momenta.data() + layout_.dimension,
+                     {bias_corrections[0], bias_corrections[1]}, learning_rate_,
+                     learning_rate_ * weight_decay_);
+      std::ranges::fill(matrix.gradients, 0.0F);
     }
   } else {
     // A step that closes several windows has less noise, and is longer.
@@ -183,11 +200,11 @@ void WindowOptimizer::take_step(std::byte* row, int64_t previous_window_number,
     const double remaining_fraction =
         std::clamp(1 - static_cast<double>(previous_window_number) / window_count_, 0.0, 1.0);
     for (const MatrixView& matrix : matrices) {
-      update_momenta_and_decay(matrix, remaining_fraction * weight_decay_ * step_fraction);
-      take_muon_step(matrix, remaining_fraction * learning_rate_ * std::sqrt(step_fraction));
+      take_muon_step(matrix, remaining_fraction * learning_rate_ * std::sqrt(step_fraction),
+                     remaining_fraction * weight_decay_ * step_fraction, rule_version_);
+      std::ranges::fill(matrix.gradients, 0.0F);
     }
   }
-  for (const MatrixView& matrix : matrices) std::ranges::fill(matrix.gradients, 0.0F);
 }
 
 }  // namespace spotps::table

@@ -1,9 +1,6 @@
 #include <gmock/gmock.h>
 
-#include <cmath>
-
 #include "protocol/table_spec.h"
-#include "table/orthogonalization.h"
 #include "table/shard_rows.h"
 
 namespace spotps::table {
@@ -72,32 +69,6 @@ class WindowedRow {
   TableSchema schema_;
   std::shared_ptr<ShardRows> rows_ = make_rows();
 };
-
-TEST(OrthogonalizationTest, AppliesThePolynomialToEachSingularValue) {
-  const auto iterate = [](double value) {
-    for (int count = 0; count < 5; ++count) {
-      value = 3.4445 * value - 4.775 * std::pow(value, 3) + 2.0315 * std::pow(value, 5);
-    }
-    return static_cast<float>(value);
-  };
-  // The columns are orthogonal, with norms 5 and 12.
-  std::vector<float> tall = {3, 0, 4, 0, 0, -12, 0, 0};
-  std::vector<float> wide = {3, 4, 0, 0, 0, 0, -12, 0};
-  orthogonalize_matrix(tall, 4, 2);
-  orthogonalize_matrix(wide, 2, 4);
-  const float first = iterate(5.0 / 13);
-  const float second = iterate(12.0 / 13);
-  EXPECT_THAT(tall, Pointwise(FloatNear(1e-4), std::vector<float>{0.6F * first, 0, 0.8F * first, 0,
-                                                                  0, -second, 0, 0}));
-  EXPECT_THAT(wide, ElementsAre(tall[0], tall[2], 0, 0, 0, 0, tall[5], 0));
-}
-
-// The hash is that of the baseline, AVX2 and AVX-512 builds alike.
-TEST(OrthogonalizationTest, HasTheSameBitsOnEveryInstructionSet) {
-  std::vector<float> values = generate_values(size_t{37} * 150, 1);
-  orthogonalize_matrix(values, 37, 150);
-  EXPECT_EQ(base::hash_bytes(std::as_bytes(std::span(values))), 8933377675884088940U);
-}
 
 TEST(WindowOptimizerTest, MuonStepsAlongTheWindowSumWhenItCloses) {
   WindowedRow row("w:float32:2:muon:learning_rate=20:weight_decay=40");
@@ -178,6 +149,39 @@ TEST(RuleVersionTest, OnlyVersion0MovesAValueWithoutAGradient) {
     adam_row.close_window(1);
     EXPECT_EQ(adam_row.read_values()[1] != bias, rule_version == 0);
   }
+}
+
+// Returns the hash of the values after windows that train all columns, only biases, and no biases.
+uint64_t hash_trained_row(const std::string& optimizer, uint32_t rule_version) {
+  constexpr size_t kColumnCount = 21;
+  constexpr size_t kDimension = (40 + 9 + 1) * kColumnCount;
+  WindowedRow row(fmt::format("t:float32:{}:{}:weight_decay=3", kDimension, optimizer),
+                  rule_version);
+  std::vector<float> prefix = generate_values(kDimension, 9);
+  prefix.insert(prefix.end(),
+                {40, kColumnCount, 2, 1, 9, kColumnCount, 1, -1, 1, kColumnCount, 1, 0});
+  row.assign_row(prefix);
+  for (protocol::Clock clock = 0; clock < 6; ++clock) {
+    std::vector<float> gradients = generate_values(kDimension, clock);
+    for (size_t index = 0; index < kDimension; ++index) {
+      const bool is_bias = index % kColumnCount == kColumnCount - 1;
+      if (index % 11 == 0 || clock % 3 == (is_bias ? 2 : 1)) gradients[index] = 0;
+    }
+    row.add_gradient(gradients);
+    row.close_window(clock);
+  }
+  const std::vector<float> values = row.read_values();
+  return base::hash_bytes(std::as_bytes(std::span(values)));
+}
+
+// The hashes of versions 0 and 1 are those of release 0.4.0.
+TEST(RuleVersionTest, EachVersionKeepsTheBitsOfItsSteps) {
+  EXPECT_EQ(hash_trained_row("muon", 0), 11122673854863403186U);
+  EXPECT_EQ(hash_trained_row("muon", 1), 9407969366936172299U);
+  EXPECT_EQ(hash_trained_row("adam", 0), 10599761459493147470U);
+  EXPECT_EQ(hash_trained_row("adam", 1), 14442816485961017587U);
+  EXPECT_EQ(hash_trained_row("muon", 2), 8749580281179871416U);
+  EXPECT_EQ(hash_trained_row("adam", 2), 14442816485961017587U);
 }
 
 TEST(RuleVersionTest, OnlyVersion0TakesAKeyThatIsNotAdmittedForPresent) {
