@@ -17,19 +17,23 @@ ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner 
       sizes_(measure_sizes()) {}
 
 void ShardExecutor::queue_entry(Entry entry) {
+  const bool is_step =
+      rows_->has_windowed_table() && entry.sweep_task && entry.sweep_task->closes_window();
   const std::scoped_lock lock(mutex_);
+  has_queued_step_ |= is_step;
   queued_entries_.push_back(std::move(entry));
 }
 
-void ShardExecutor::run_queued_tasks() {
+void ShardExecutor::run_tasks(bool takes_steps) {
   std::unique_lock lock(mutex_);
   if (is_running_) return;
   for (int pass_count = 0; !queued_entries_.empty(); ++pass_count) {
-    if (pass_count == kMaxPassCount) {
+    if (pass_count == kMaxPassCount || (has_queued_step_ && !takes_steps)) {
       lock.unlock();
       return schedule_queued_tasks();
     }
     is_running_ = true;
+    has_queued_step_ = false;
     running_entries_.swap(queued_entries_);
     lock.unlock();
     run_entries();

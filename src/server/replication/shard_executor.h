@@ -15,6 +15,7 @@ class SweepTask {
  public:
   virtual ~SweepTask() = default;
 
+  virtual bool closes_window() const { return false; }
   virtual void add_to_sweep(size_t part_index, table::Sweep& sweep) = 0;
   // Called after the sweep of each part.
   virtual void finish_part() {}
@@ -42,7 +43,10 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   }
 
   // Call it on a compute thread. Returns at once if another thread is running the tasks.
-  void run_queued_tasks();
+  void run_queued_tasks() { run_tasks(/*takes_steps=*/true); }
+  // The same for a thread that serves sockets. It leaves a queue with a window's step to a compute
+  // thread, because the stages on its sockets would wait for that step.
+  void run_short_tasks() { run_tasks(/*takes_steps=*/false); }
 
   // Queues task and has a compute thread run it.
   void post_task(RowTask task);
@@ -59,6 +63,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   };
 
   void queue_entry(Entry entry);
+  void run_tasks(bool takes_steps);
   void run_entries();
   void schedule_queued_tasks();
   Sizes measure_sizes() const;
@@ -71,6 +76,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
 
   mutable std::mutex mutex_;  // Guards the members below. Never held during a task.
   std::vector<Entry> queued_entries_;
+  bool has_queued_step_ = false;
   bool is_running_ = false;
   Sizes sizes_;
 };
