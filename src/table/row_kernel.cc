@@ -122,9 +122,13 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void apply_batched_adagrad(protocol::ColumnGr
     if constexpr (kCount == 1) {
       *values -= steps[index];
     } else {
-      protocol::SgdRule::apply({.learning_rate = steps[index]},
-                               {.values = values, .column_count = kCount}, load_gradients(index),
-                               staleness_fraction);
+      const auto gradients = updates.skip(index * stride + group.first_column);
+      // GCC would assemble the vector of an unrolled loop lane by lane.
+#pragma GCC ivdep
+#pragma GCC unroll 1
+      for (size_t column = 0; column < kCount; ++column) {
+        values[column] -= steps[index] * gradients[column];
+      }
     }
   }
 }
