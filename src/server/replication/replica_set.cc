@@ -180,9 +180,9 @@ void ReplicaSet::add_stage_with_stalled_replicas(protocol::AttemptId attempt_id,
     if (index % part_size == 0) parts.emplace_back();
     parts.back().push_back(std::move(stalled_slices[index]));
   }
-  for (std::vector<protocol::Slice>& slices : parts) {
-    const auto stage = std::make_shared<Stage>(std::move(slices));
-    if (&slices == &parts.front()) stage->reservation = added.stage->reservation;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    const auto stage = std::make_shared<Stage>(std::move(parts[index]));
+    if (index == 0) stage->reservation = added.stage->reservation;
     staged_.add_stage(attempt_id, {stage, added.segment});
   }
 }
