@@ -74,19 +74,25 @@ void normalize_examples(const pb::TrainingSettings& training, const ValueRanges&
   std::vector<KeyValues> key_values;
   key_values.reserve(examples.keys.size());
   for (const uint64_t key : examples.keys) key_values.push_back({ranges.find_range(key)});
-  examples.visit_features([&](size_t offset, size_t key_index) {
-    KeyValues& values = key_values[key_index];
-    const double value = examples.values[offset] =
-        values.range.clamp_value(examples.values[offset]);
-    values.square_sum += value * value;
-    values.count += value != 0;
+  // The pointers are captured by value, so that they stay in registers.
+  float* const values = examples.values.data();
+  examples.visit_features([values, entries = key_values.data()](size_t offset, size_t key_index) {
+    KeyValues& entry = entries[key_index];
+    float value = values[offset];
+    if (!entry.range.contains(value)) [[unlikely]] {
+      values[offset] = value = entry.range.clamp_value(value);
+    }
+    entry.square_sum += double{value} * value;
+    entry.count += value != 0;
   });
+  key_scales.reserve(key_values.size());
   for (size_t index = 0; index < key_values.size(); ++index) {
     key_scales.push_back(compute_key_scale(training, examples.keys[index], key_values[index]));
   }
   key_scales.back() = 1;  // The intercept.
-  examples.visit_features(
-      [&](size_t offset, size_t key_index) { examples.values[offset] /= key_scales[key_index]; });
+  examples.visit_features([values, scales = key_scales.data()](size_t offset, size_t key_index) {
+    values[offset] /= scales[key_index];
+  });
 }
 
 }  // namespace spotps::models
