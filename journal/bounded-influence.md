@@ -6,6 +6,8 @@ Six open bugs had two causes. One feature value or row weight could move a model
 rounding residue. The gate rejected only a model that was significantly worse, so anything that widened its margin or weakened the training made it pass.
 Each earlier fix added a case: [residue](bugs/scaled-residue-gets-huge-weight.md) had five thresholds, and the search kept rates high so that corrupt labels would do visible damage.
 
+[An independent review](review-of-models-0.5.0.md) later narrowed the resets and the weight limits, and weighted the check of the labels. What follows is the first version.
+
 ## Value ranges
 
 A model stores a range for each real feature, and training and scoring both clamp to it. Residue then needs no classification: it is learnt like any column, and a later

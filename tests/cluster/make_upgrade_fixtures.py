@@ -37,6 +37,19 @@ def write_text(directory, has_values, row_count=upgrade_jobs.TEXT_ROW_COUNT, has
         (directory / name).write_text("".join(lines[index * length:(index + 1) * length]))
 
 
+def write_small_values(directory):
+    """Gives a job of release 0.4.0 small_value_keys and a weight_scale. Later releases would limit
+    the weight and the price of one late row."""
+    generator = random.Random(1)
+    lines = []
+    for index in range(upgrade_jobs.TEXT_ROW_COUNT):
+        rate = generator.randint(1, 99)
+        price, weight = (900, 5000) if index == 11_000 else (1 + index % 3, 2 + index % 4)
+        label = int(generator.random() < rate / 100)
+        lines.append(f"{label}:{weight} 1:{rate}e-9 2:{price} {3 + index % 50}:1\n")
+    (directory / "rows.svm").write_text("".join(lines))
+
+
 def write_parquet(directory):
     """Release 0.2.0 shuffles by strata from 64 MiB of decoded features on."""
     files = []
@@ -84,6 +97,8 @@ def write_input(job_name, arguments):
     elif job_name == "spark-quotes":  # Release 0.4.0 gives the path a key for each kind of row.
         (directory / "rows.csv").write_text("label,path,size\n" + (
             '0,"a\\\\b,c",x\n1,"a\\\\b,c","55\\" tv"\n' * (upgrade_jobs.TEXT_ROW_COUNT // 2)))
+    elif job_name == "small-values":
+        write_small_values(directory)
     elif job_name == "label-weights":
         write_text(directory, has_values=False, has_weights=True)
     elif job_name == "dropped-column":  # Only the column user predicts the label.

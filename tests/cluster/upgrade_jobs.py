@@ -81,6 +81,7 @@ def describe_jobs(release):
     jobs["gzip"] = jobs["text"]
     if release == "0.4.0":
         jobs = {"text": jobs["text"], "spark-quotes": jobs["text"],
+                "small-values": ["--model", "fm", *one_pass, "--factors", 2],
                 "label-weights": ["--model", "lr", *one_pass],
                 "validation": ["--model", "lr", *one_pass, "--validation", HELD_OUT_PATH],
                 "dropped-column": ["--model", "lr", *one_pass, "--max-bad-rows", 1, "--validation",
