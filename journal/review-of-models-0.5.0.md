@@ -26,7 +26,7 @@ An exact weighted fit of the Zipf counts has 0.237 and 1.01.
 - **Labels.** The regression ignored the weights, which can hold all the signal. It now uses them, capped at each label's typical one. A model with nearly constant scores rejects nothing.
   Passing any night with learnable labels was considered, but would publish a model of the wrong label column. So a night on which every effect has changed is still rejected without `--validation`.
 
-The fixes added about 60 source lines.
+The fixes added about 75 source lines.
 
 ## The gate's rates
 
@@ -46,7 +46,7 @@ So users with heavy-tailed validation weights need `--publish-inconclusive`, and
 
 - The label check passed weak signal, clicks at 0.3%, nights of 60 and 100 rows, new columns and a changed sampling rate, unless [the previous model was overfitted](bugs/overfitted-model-rejects-sound-night.md).
   A resumed job runs it if `--init-model` still exists.
-- Pareto values, sparse columns and a column that was zero before are within 0.1% of 0.4.0 with `lr` and `fm`, or better.
+- Pareto values, sparse columns and a column that was zero before are within 0.2% of 0.4.0 with `lr` and `fm`, or better.
 - Released `lr`, `fm` and `mf` models have identical predictions and exports. An unfinished `fm` job with small values and weights ends with the same bits (`test_upgraded_scales.py`).
 - `predict`, `Predictor` and the report agree within 1e-7 for all four models. The documented formula with clamping agrees within 4e-7; without, it was off by up to 0.33 on values beyond the range.
 - `lr` took 4.9 to 5.1 CPU-seconds on 2 million categorical rows, against 4.9 to 5.2. With 13 real columns it was 6% slower over seven runs. Storing only the values that change cut

@@ -140,10 +140,10 @@ std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
 void remove_ordinary_ranges(pb::ValueRanges& ranges) {
   ranges.set_unlisted_limit(0);
   auto& listed = *ranges.mutable_listed();
-  const auto removed = std::ranges::remove_if(listed, [](const pb::ValueRange& range) {
+  const auto is_ordinary = [](const pb::ValueRange& range) {
     return get_limit(range.min_value(), range.max_value()) >= kMinOrdinaryLimit;
-  });
-  listed.erase(removed.begin(), removed.end());
+  };
+  listed.erase(std::remove_if(listed.begin(), listed.end(), is_ordinary), listed.end());
 }
 
 }  // namespace spotps::submit

@@ -69,7 +69,8 @@ def test_one_huge_value_changes_neither_the_loss_nor_the_scale(tmp_path, argumen
 @pytest.mark.parametrize("first_scale, second_scale", [
     (1e-12, 1), (0, 1),
     pytest.param(1, 0.01, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="journal/bugs/changed-unit-is-not-relearnt.md"))])
+        strict=True, raises=AssertionError,
+        reason="journal/bugs/changed-unit-is-not-relearnt.md"))])
 def test_warm_start_survives_a_change_of_units(tmp_path, model, first_scale, second_scale):
     first = train_model(tmp_path, "first", draw_rows(1, first_scale), "--model", model)
     rows, held_out = draw_rows(2, second_scale), draw_rows(3, second_scale)
