@@ -2,7 +2,7 @@
 
 `dcn` must come within 0.2% of sequential training of the same network. The reference is in `benchmarks/quality/deep`. It shares only the input readers with the product, and
 was written from the network's formula: PyTorch's autograd, AdamW on the layers, AdaGrad for each embedding value, batches of 1,024, and both rates falling linearly to 0.
-Matrix products are bfloat16 where the processor has AMX, as it had for the stored results. A repeated run gives the same loss. Held-out labels are the true probabilities.
+Matrix products are bfloat16 where the processor has AMX, as it had for the stored results. A repeated run on one thread gives the same loss. Held-out labels are the true probabilities.
 
 ## A generator on which depth gains
 
@@ -28,7 +28,7 @@ A run takes two minutes on a core, so the rates were tuned by hand, on `higher-o
 | 0.003 | 0.25 | 0.25 | 0.4328 |
 | 0.003 | 0.6, with an initial accumulator of 2 instead of 0.1 | 0.1 | 0.4315 |
 
-The first four rows predate the logit offset. The embeddings' initial scale matters most, probably because the gradient of a product of three small factors is tiny. A warm start with rates of 0.001 and 0.12 was
+The first four rows predate the logit offset. The embeddings' initial scale matters most, probably because the gradient of a product of three small factors is tiny. On `higher-order`, a warm start with rates of 0.001 and 0.12 was
 0.04% worse than with the cold start's. `bursts` had five settings and `rare-drift` two. Batch size and weight decay were not tuned, nor was anything for other seeds or sizes, so a better
 reference probably exists. `fm` is `tests/reference`, searched on the cold start of seed 1; it has no rate decay.
 
@@ -37,7 +37,13 @@ reference probably exists. `fm` is `tests/reference`, searched on the cold start
 | Case | Cold | `fm` | Gain | Warm | `fm` | Gain |
 |---|---|---|---|---|---|---|
 | `bursts,rows=2097152,seed=1` | 0.25731 | 0.27298 | 5.7% | 0.24895 | 0.27006 | 7.8% |
+| `bursts,rows=2097152,seed=2` | 0.25006 | 0.27363 | 8.6% | 0.24563 | 0.26846 | 8.5% |
+| `bursts,rows=2097152,seed=3` | 0.23969 | 0.27103 | 11.6% | 0.23479 | 0.26731 | 12.2% |
 | `higher-order,rows=2097152,seed=1` | 0.43091 | 0.47163 | 8.6% | 0.42230 | 0.46683 | 9.5% |
-| `rare-drift,rows=2097152,seed=1` | 0.11405 | 0.11415 | 0.1% | 0.11152 | 0.11299 | 1.3% |
+| `higher-order,rows=2097152,seed=2` | 0.42197 | 0.46638 | 9.5% | 0.41340 | 0.46021 | 10.2% |
+| `higher-order,rows=2097152,seed=3` | 0.40843 | 0.46811 | 12.7% | 0.40039 | 0.46230 | 13.4% |
+| `higher-order,rows=8388608,seed=1` | 0.41765 | 0.46297 | 9.8% | not run | | |
+| `rare-drift,rows=2097152,seed=1` | 0.11381 | 0.11415 | 0.3% | 0.10755 | 0.11299 | 4.8% |
+| `rare-drift,rows=2097152,seed=2` | 0.10944 | 0.11675 | 6.3% | 0.10652 | 0.11455 | 7.0% |
 
 The first comparison, on `higher-order` with seed 1 and 4 workers, found `dcn` 3.0% worse cold and 1.5% worse warm; it kept 68% and 86% of the gain over `fm`.
