@@ -69,7 +69,47 @@ These rows have soft held-out labels, deviation 0.1 and one worker. The [sequent
 | 1,000 rounds instead of 250 | 0.4560 |
 
 The losses cluster near 0.44 and near 0.46, which suggests that a run either finds the third-order terms or does not. The defaults were chosen on this one
-input and are on a narrow optimum, so they need not hold elsewhere. **They miss the target of 0.2% over the reference.**
+input and are on a narrow optimum. Elsewhere they cost something: against the baseline's defaults, 1M `interactions` rows have 0.4875 instead of 0.4837, and 4M 0.4608 instead of 0.4599.
+On linear labels `dcn` stays above `lr`: by 3% at 10,000 rows, 1.2% at 100,000, 0.5% at 1M and 0.15% at 4M.
+
+## Against the reference
+
+`benchmarks/quality/deep/compare --workers 4`: 2M rows, 250 rounds, under revocations, one run of seed 1. `higher-order` is the input of the tuning above.
+**Cold starts [miss the target](bugs/dcn-misses-its-quality-target.md)** of 0.2% and 90% of the gain over `fm`.
+
+| Case | Cold: excess | Gain kept | Warm: excess | Gain kept |
+|---|---|---|---|---|
+| `higher-order` | +1.90% | 80% | +0.10% | 99% |
+| `bursts` | +4.52% | 26% | +0.66% | 92% |
+| `rare-drift` | +0.12%, with 4.9% more predicted clicks | The reference gains only 0.1% | -0.12% | 109% |
+
+No job above 4M rows has run, so the schedules with more than 250 rounds or several windows in a round are planned but hardly tested.
 
 ## Speed
 
+| 4M rows of Criteo text | Examples/s | CPU s | Servers' CPU, us per example | Network, disk bytes per example | Rows per run |
+|---|---|---|---|---|---|
+| Baseline, 2 workers | 46,500 | 297 | | | |
+| With bfloat16, 1 worker, at a load of 160 | 36,500 | 177 | | | |
+| With the faster orthogonalization too, 1 worker | 66,500 | 127 | 5.5 | 1,660; 1,390 | 5,600 |
+| The same, 2 workers | 91,000 | 155 | 7.5 | 2,600; 2,140 | 2,900 |
+
+Each run moves the dense weights three times, 4.5 MB, which is half of the network bytes or more. Only longer runs or fewer bits can lower that.
+
+**bfloat16.** Each trainer times a batch in both precisions at its start. oneDNN's `matmul` compiles a kernel for each shape, so batches are padded to multiples of 64 rows.
+Prepacked weights gained nothing measurable over plain ones, and neither did batches of 128 or 512 rows. In float32, `sgemm` was as fast as `matmul`.
+
+| `dcn_speed`: median us per example on one core | Gradient | Its matrix products alone | Share of their rate |
+|---|---|---|---|
+| AMX, bfloat16 | 21.9 | 18.5 | 85%; 67% by the least times, 14.9 and 10.0 |
+| AVX-512, float32 | 53.8 | 45.8 | 85% |
+| AVX2, float32 | 85.9 | 73.5 | 86% |
+| AVX-512 without bfloat16 instructions, bfloat16 | 199.5 | 186.4 | Why the choice is measured |
+
+That is the gradient alone. The baseline's whole job, at 74 us, reached about 60% of the float32 products' rate.
+
+**The servers' step** was 12% of the job's CPU time. Newton-Schulz now keeps the matrix transposed, computes half of each symmetric product, and uses 16 lanes with AVX-512.
+A block of 64 x 209 takes 310 us instead of 611, or 376 with 8 lanes. Every sum has its former order: 600 random shapes gave the former bits.
+
+**Serving.** `predictor_speed` scores 100 raw Criteo rows on one core in 1.6 to 2.3 ms, with a p99 of 3.1 to 4.2 ms in three rounds of 600 calls. With AVX2 it takes 2.4 ms, and a p99 of 3.3 to 3.8 ms;
+one earlier round, at a higher load, had 5.6 ms. From Python, the p99 was 4.0 ms.
