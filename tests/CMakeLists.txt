@@ -5,7 +5,7 @@ target_link_libraries(aws_environment PRIVATE GTest::gtest)
 
 # spotps_add_test(<program> [<shard count>])
 #
-# Registers a GoogleTest program. The shards of a slow one run in parallel.
+# Registers a GoogleTest program. The shards of a slow one run in parallel, and start first.
 function(spotps_add_test program)
   set(shard_count 1)
   if(ARGN)
@@ -16,11 +16,15 @@ function(spotps_add_test program)
     add_test(NAME ${program}.${index} COMMAND ${program})
     set(environment AWS_EC2_METADATA_DISABLED=true GTEST_TOTAL_SHARDS=${shard_count}
                     GTEST_SHARD_INDEX=${index})
-    set_tests_properties(${program}.${index} PROPERTIES LABELS gtest ENVIRONMENT "${environment}")
+    set_tests_properties(${program}.${index} PROPERTIES LABELS gtest COST ${shard_count}
+                                                        ENVIRONMENT "${environment}")
   endforeach()
 endfunction()
 
 set(scheduler_shard_count 32)
+set(data_shard_count 6)
+set(models_shard_count 6)
+set(submit_shard_count 12)
 
 # One executable, <component>_test, for each directory tests/unit/<component>.
 file(GLOB unit_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)

@@ -12,7 +12,7 @@ add_test(NAME simulation_seeds_with_identity_faults COMMAND simulate --seed 2001
 
 add_executable(failure_cases_test assignments_test.cc failure_cases_test.cc store_rollback_test.cc)
 target_link_libraries(failure_cases_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
-spotps_add_test(failure_cases_test 2)
+spotps_add_test(failure_cases_test 8)
 
 add_executable(coordinator_faults_test coordinator_faults_test.cc coordinator_protocol_test.cc
                commit_group_test.cc log_size_test.cc)
