@@ -14,6 +14,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Restarting etcd members without trusting their disks](etcd-membership.md)
 - [Recovering etcd through its public interfaces](etcd-public-interfaces.md)
 - [A restored etcd backup gave a wrong model](store-rollback.md)
+- [One coordinator log never recovers by itself](minority-recovery.md)
+- [Removing another coordinator's learner](learner-revocation.md)
 
 ## Scheduling
 
@@ -46,6 +48,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [When to replace a server, and where its replicas go](replica-placement.md)
 - [Replicas in proportion to CPU speed](server-speeds.md)
 - [Placement by measured capacity](degraded-servers.md)
+- [Admission instead of eviction](admission.md)
+- [Narrow rows](narrow-rows.md)
 
 ## Workers and the network
 
@@ -70,6 +74,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Parquet](parquet.md)
 - [Input with slow seeks](remote-input.md)
 - [One policy for requests to a store](store-requests.md)
+- [Inferring the schema once](infer-once.md)
 
 ## Models and quality
 
@@ -86,13 +91,16 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Validation and module state in custom jobs](custom-jobs.md)
 - [The model's contract](model-contract.md)
 - [Model files are the snapshot's bytes](model-files.md)
+- [Bounded influence, and a gate with three results](bounded-influence.md)
+- [A loaded model is a private copy](private-model-copy.md)
+- [An embedding's rows are an ordinary parameter](embedding-parameter.md)
+- [The built-in deep model, and its baseline](dcn-baseline.md)
+- [The reference of the deep model](deep-reference.md)
+- [Update rules for the deep model under delay](deep-update-rule.md)
 
 ## Jobs and operations
 
 - [The cluster outlives its jobs, and a job that cannot go on pauses](job-life-cycle.md)
-- [A job is a record, and any other command names it](job-record.md)
-- [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
-- [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
 - [Unattended nights](unattended-nights.md)
 - [The submitter exports the model and loads a warm start](submitter-exports-and-loads.md)
 - [Models in the bucket](models-in-the-bucket.md)
@@ -100,6 +108,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Leaving nothing running after `train`](local-launcher.md)
 - [The dashboard is a client of the coordinator](dashboard.md)
 - [Naming the bottleneck](bottleneck.md)
+- [A job is a record, and any other command names it](job-record.md)
+- [Four figures of the status that were wrong](status-figures.md)
 
 ## Measurements
 
@@ -128,3 +138,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Contradictions between the documents of 0.3.0](contradictions.md)
 - [Trying the product from its documents alone](new-user-trial.md)
 - [The bugs of 0.3.0, and their fixes in 0.4.0](correctness-of-0.4.0.md)
+- [A check of lost coordinator disks and of the status](coordinator-disk-check.md)
+- [Review of the input of 0.5.0](review-of-input-0.5.0.md)
+- [Review of the value ranges, weight limits and gate of 0.5.0](review-of-models-0.5.0.md)
+- [Review of the clients and of `dcn` for 0.5.0](review-of-clients-0.5.0.md)
+- [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
