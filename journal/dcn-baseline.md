@@ -83,6 +83,8 @@ On linear labels `dcn` stays above `lr`: by 3% at 10,000 rows, 1.2% at 100,000, 
 | `bursts` | +4.52% | 26% | +0.66% | 92% |
 | `rare-drift` | +0.12%, with 4.9% more predicted clicks | The reference gains only 0.1% | -0.12% | 109% |
 
+**Runs vary.** One command, on 2M rows of `generate --pairwise --higher-order` with 2 workers, gave 0.4836 and then 0.4689: 3% apart. So single runs on such labels rank settings only roughly.
+
 No job above 4M rows has run, so the schedules with more than 250 rounds or several windows in a round are planned but hardly tested.
 
 ## Speed

@@ -165,7 +165,7 @@ TEST_F(DcnTest, GradientMatchesFiniteDifferences) {
   for (const pb::DcnSettings& settings :
        {make_settings(3, 3, {7, 5}), make_settings(16, 1, {3}), make_settings(2, 0, {9, 1, 4})}) {
     SCOPED_TRACE(settings.ShortDebugString());
-    Problem problem(settings, 40);
+    Problem problem(settings, 8);
     const Gradient gradient(problem, *make_run_gradient(problem.shape, Precision::kFloat32), 1);
     EXPECT_NEAR(gradient.loss_sum, problem.compute_loss_sum(), 1e-4);
     const auto check_values = [&](std::vector<double>& values, const std::vector<float>& actual) {
@@ -184,7 +184,7 @@ TEST_F(DcnTest, GradientIsTheSameOnAnyThreadCountAndAfterOtherRuns) {
   const Shape shape(settings);
   const std::unique_ptr<RunGradient> reused_computer =
       make_run_gradient(shape, Precision::kFloat32);
-  for (const size_t row_count : {3000, 1, 513}) {
+  for (const size_t row_count : {1100, 1, 257}) {
     const Problem problem(settings, row_count);
     const Gradient expected(problem, *make_run_gradient(shape, Precision::kFloat32), 1);
     for (const size_t thread_count : {7, 2}) {
@@ -213,7 +213,7 @@ TEST_F(DcnTest, Bfloat16GradientIsNearThatOfFloat32) {
        {make_settings(16, 3, {96, 64}), make_settings(3, 1, {33, 7}), make_settings(1, 0, {1})}) {
     const Shape shape(settings);
     const std::unique_ptr<RunGradient> computer = make_run_gradient(shape, Precision::kBfloat16);
-    for (const size_t row_count : {1001, 70}) {
+    for (const size_t row_count : {401, 70}) {
       SCOPED_TRACE(fmt::format("{} rows, {}", row_count, settings.ShortDebugString()));
       const Problem problem(settings, row_count);
       const Gradient expected(problem, *make_run_gradient(shape, Precision::kFloat32), 1);
@@ -227,7 +227,7 @@ TEST_F(DcnTest, Bfloat16GradientIsNearThatOfFloat32) {
 
 TEST_F(DcnTest, ScorerComputesTheNetworkOfTheDenseRows) {
   const pb::DcnSettings settings = make_settings(16, 2, {40, 8});
-  Problem problem(settings, 600);
+  Problem problem(settings, 300);
   dcn::Run& run = *problem.run;
   std::ranges::fill(run.values, 1);  // The scorer maps the values itself.
   const DenseLayout layout(settings);

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "models/dcn/dense_layout.h"
+#include "models/dcn/planner.h"
 #include "models/workload.h"
 #include "protocol/training_clocks.h"
 #include "submit/planning/plan_job.h"
@@ -43,7 +46,11 @@ TEST(PlanNetworkJobTest, RefusesImpossibleShapesAndOtherModelsOptions) {
 TEST(PlanNetworkJobTest, GivesEveryJobHundredsOfRoundsAndNoRunSeveralWindows) {
   for (const double row_count : {5e4, 2e6, 3e9}) {
     SCOPED_TRACE(row_count);
-    const pb::JobSpec spec = *plan_job(make_options(row_count), "");
+    const models::dcn::Schedule schedule = models::dcn::plan_schedule(row_count, 39, std::nullopt);
+    pb::JobSpec spec;
+    spec.set_partition_count(schedule.partition_count);
+    spec.set_clock_count(std::ceil(row_count / schedule.unit_row_count / schedule.partition_count));
+    models::dcn::apply_schedule(schedule, /*has_runs=*/true, spec);
     const uint64_t unit_count = spec.clock_count() * spec.partition_count();
     const uint64_t round_count = unit_count / spec.scheduling().max_units_in_flight();
     EXPECT_GE(round_count, 200U);
@@ -51,12 +58,16 @@ TEST(PlanNetworkJobTest, GivesEveryJobHundredsOfRoundsAndNoRunSeveralWindows) {
     EXPECT_GE(protocol::get_window_count(spec), round_count);
     EXPECT_GE(spec.scheduling().max_run_length(), 1U);
     EXPECT_LE(spec.scheduling().max_run_length(), spec.window_unit_count());
-    // Padding travels in every pull and push.
-    const pb::Workload workload = *models::parse_workload(spec.workload());
-    const models::dcn::DenseLayout layout(workload.model().dcn());
-    EXPECT_LT(layout.get_value_count(),
-              1.1 * models::dcn::Shape(workload.model().dcn()).parameter_count);
   }
+}
+
+// Padding travels in every pull and push.
+TEST(PlanNetworkJobTest, PadsTheDefaultNetworkByLessThanATenth) {
+  const pb::Workload workload =
+      *models::parse_workload(plan_job(make_options(300), "")->workload());
+  const pb::DcnSettings& settings = workload.model().dcn();
+  EXPECT_LT(models::dcn::DenseLayout(settings).get_value_count(),
+            1.1 * models::dcn::Shape(settings).parameter_count);
 }
 
 }  // namespace
