@@ -45,5 +45,6 @@ reference probably exists. `fm` is `tests/reference`, searched on the cold start
 | `higher-order,rows=8388608,seed=1` | 0.41765 | 0.46297 | 9.8% | not run | | |
 | `rare-drift,rows=2097152,seed=1` | 0.11381 | 0.11415 | 0.3% | 0.10755 | 0.11299 | 4.8% |
 | `rare-drift,rows=2097152,seed=2` | 0.10944 | 0.11675 | 6.3% | 0.10652 | 0.11455 | 7.0% |
+| `rare-drift,rows=2097152,seed=3` | 0.10562 | 0.11451 | 7.8% | 0.10147 | 0.11216 | 9.5% |
 
 The first comparison, on `higher-order` with seed 1 and 4 workers, found `dcn` 3.0% worse cold and 1.5% worse warm; it kept 68% and 86% of the gain over `fm`.
