@@ -137,3 +137,14 @@ W is `test_no_command_or_server_changes_anything_beside_two_empty_disks`: the se
 
 Each of the 29 mutations of `tools/check_mutations.py` was built, and was caught within 2,617 seeds; the unchanged code passed
 seeds 1 to 4,000. One, of an open window, no longer compiled, which ended the tool; it is corrected.
+
+## Changes that testers of 0.5.0 made, and the rate meter's test
+
+An independent review, by reading. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `test_resume_that_ignores_a_late_file_can_be_repeated`, and its counterpart for a job of 0.4.0 | Right, and as strict. A repeated command on the same input exits with 0, as documented; both still require 1 for any other input. |
+| `test_warm_start_survives_a_change_of_units` | Weaker than its first version, and equal to 0.4.0's behaviour. A larger unit is now rejected, and a smaller one is [a known issue](bugs/changed-unit-is-not-relearnt.md). |
+| `AKeyThatBecomesListedIsResetOnlyFarBeyondATinyLimit` | As strict for the narrower rule. It also asserts that an ordinary key is not reset. |
+| `IsSteadyHoweverCommitsAreSpreadAndZeroAfterAStall` | Broader, with 20 patterns of commits instead of one, but looser on that one: 2.5% instead of 0.25%, and one burst later. |

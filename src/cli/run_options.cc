@@ -2,7 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "submit/init_model.h"
+#include "submit/training/init_model.h"
 
 namespace spotps::cli {
 

@@ -10,13 +10,13 @@
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "rpc/timing.h"
-#include "submit/init_model.h"
 #include "submit/job_errors.h"
-#include "submit/job_output.h"
-#include "submit/job_resume.h"
-#include "submit/model_identity.h"
-#include "submit/mount_watchdog.h"
+#include "submit/publication/job_output.h"
+#include "submit/publication/mount_watchdog.h"
+#include "submit/resume/job_resume.h"
+#include "submit/resume/model_identity.h"
 #include "submit/run_job.h"
+#include "submit/training/init_model.h"
 
 namespace spotps::cli {
 namespace {

@@ -15,8 +15,8 @@
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "submit/job_errors.h"
-#include "submit/job_output.h"
 #include "submit/planning/job_settings.h"
+#include "submit/publication/job_output.h"
 #include "submit/run_job.h"
 
 namespace spotps::cli {

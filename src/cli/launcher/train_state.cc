@@ -10,12 +10,12 @@
 #include "etcd/etcd_executable.h"
 #include "net/certificates.h"
 #include "rpc/timing.h"
-#include "submit/init_model.h"
 #include "submit/job_errors.h"
-#include "submit/job_output.h"
-#include "submit/job_resume.h"
-#include "submit/model_identity.h"
+#include "submit/publication/job_output.h"
+#include "submit/resume/job_resume.h"
+#include "submit/resume/model_identity.h"
 #include "submit/run_job.h"
+#include "submit/training/init_model.h"
 
 namespace spotps::cli {
 namespace {

@@ -1,4 +1,4 @@
-#include "submit/commit_history.h"
+#include "submit/export/commit_history.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "submit/key_set.h"
+#include "submit/evaluation/key_set.h"
 
 #include <gtest/gtest.h>
 

@@ -5,9 +5,9 @@
 
 #include "models/model.h"
 #include "protocol/loss_trend.h"
-#include "submit/divergence.h"
-#include "submit/label_check.h"
-#include "submit/validation.h"
+#include "submit/evaluation/label_check.h"
+#include "submit/evaluation/validation.h"
+#include "submit/training/divergence.h"
 
 namespace spotps::submit {
 namespace {

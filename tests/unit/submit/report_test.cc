@@ -4,9 +4,9 @@
 
 #include "base/text_format.h"
 #include "client/job_status.h"
-#include "submit/prepare_job.h"
-#include "submit/progress_display.h"
-#include "submit/validation.h"
+#include "submit/evaluation/validation.h"
+#include "submit/planning/prepare_job.h"
+#include "submit/training/progress_display.h"
 
 namespace spotps::submit {
 namespace {

@@ -1,6 +1,6 @@
 // A server dies or lags during the export.
 
-#include "submit/shard_export.h"
+#include "submit/export/shard_export.h"
 
 #include <gmock/gmock.h>
 
@@ -10,7 +10,7 @@
 #include "base/file_system.h"
 #include "protocol/shard_map.h"
 #include "protocol/table_spec.h"
-#include "submit/shard_holders.h"
+#include "submit/export/shard_holders.h"
 #include "unit/models/model_fixture.h"
 #include "unit/submit/mock_node.h"
 

@@ -1,4 +1,4 @@
-#include "submit/validation.h"
+#include "submit/evaluation/validation.h"
 
 #include <gtest/gtest.h>
 

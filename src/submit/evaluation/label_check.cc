@@ -1,0 +1,85 @@
+#include "submit/evaluation/label_check.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "models/model.h"
+#include "submit/planning/sampled_rows.h"
+
+namespace spotps::submit {
+
+void LabelAgreement::add_example(float prediction, float label, float weight) {
+  constexpr double kMaxLogit = 16;  // A float32 probability beyond it may be 1.
+  const models::Model& model = models::get_model(kind_);
+  double score = model.compute_score(prediction);
+  if (!model.has_real_labels()) score = std::clamp(score, -kMaxLogit, kMaxLogit);
+  const double score_deviation = score - mean_score_;
+  const double label_deviation = label - mean_label_;
+  ++row_count_;
+  weight_sum_ += weight;
+  mean_score_ += score_deviation * (weight / weight_sum_);
+  mean_label_ += label_deviation * (weight / weight_sum_);
+  score_square_sum_ += weight * score_deviation * (score - mean_score_);
+  label_square_sum_ += weight * label_deviation * (label - mean_label_);
+  product_sum_ += weight * score_deviation * (label - mean_label_);
+  for (int power = 0; power < 3; ++power) {
+    noise_sums_[power] += double{weight} * weight * std::pow(double{label}, power);
+  }
+}
+
+// For binary labels this is the first Newton step of a logistic regression.
+double LabelAgreement::get_slope() const { return product_sum_ / compute_curvature(); }
+
+bool LabelAgreement::contradicts_model() const {
+  constexpr double kMinScoreVariance = 0.2 * 0.2;  // In log-odds, or relative to real labels.
+  const bool has_real_labels = models::get_model(kind_).has_real_labels();
+  if (!(label_square_sum_ > 0 &&
+        score_square_sum_ >
+            kMinScoreVariance * (has_real_labels ? label_square_sum_ : weight_sum_))) {
+    return false;
+  }
+  const double noise =
+      noise_sums_[2] - mean_label_ * (2 * noise_sums_[1] - mean_label_ * noise_sums_[0]);
+  const double standard_error =
+      std::sqrt(noise * score_square_sum_ / weight_sum_) / compute_curvature();
+  return get_slope() < std::min(0.5 - 3 * standard_error, 4 * standard_error);
+}
+
+double LabelAgreement::compute_curvature() const {
+  const bool has_real_labels = models::get_model(kind_).has_real_labels();
+  return score_square_sum_ * (has_real_labels ? 1 : mean_label_ * (1 - mean_label_));
+}
+
+Result<LabelAgreement> measure_label_agreement(
+    const pb::Workload& workload, uint32_t shard_count,
+    absl::FunctionRef<Result<ModelSubset>(const KeySet&)> get_initial_model) {
+  constexpr double kMinorityRowCount = 1024;
+  const pb::Manifest& manifest = workload.manifest();
+  const double minority_share = manifest.label_type() == pb::LABEL_BINARY
+                                    ? std::min(manifest.mean_label(), 1 - manifest.mean_label())
+                                    : 1;
+  const double probe_count = std::clamp<double>(
+      kMinorityRowCount / TrainingSample::kRowsPerProbe / std::max(minority_share, 1e-9),
+      TrainingSample::kMinProbeCount, TrainingSample::kMaxProbeCount);
+  ASSIGN_OR_RETURN(const TrainingSample sample,
+                   read_training_sample(workload, shard_count, probe_count));
+  ASSIGN_OR_RETURN(const ModelSubset model, get_initial_model(sample.keys));
+  std::vector<float> predictions;
+  std::vector<float> labels;
+  std::vector<float> weights;
+  sample.score_batches(model, [&](const data::ExampleBatch& batch, auto batch_predictions) {
+    for (size_t row = 0; row < batch.get_row_count(); ++row) {
+      predictions.push_back(batch_predictions[row]);
+      labels.push_back(batch.labels[row]);
+      weights.push_back(batch.get_weight(row));
+    }
+  });
+  weights = cap_weights(labels, weights);
+  LabelAgreement agreement(workload.model().kind());
+  for (size_t row = 0; row < labels.size(); ++row) {
+    if (weights[row] > 0) agreement.add_example(predictions[row], labels[row], weights[row]);
+  }
+  return agreement;
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,302 @@
+#include "submit/evaluation/validation_copy.h"
+
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+#include <filesystem>
+#include <set>
+
+#include "base/file_system.h"
+#include "base/hash.h"
+#include "data/conversion.h"
+#include "data/features/columns.h"
+#include "data/input_files.h"
+#include "models/model.h"
+#include "models/store/model_input.h"
+#include "models/store/stored_model.h"
+#include "object_store/directory.h"
+#include "submit/job_errors.h"
+#include "submit/planning/prepare_job.h"
+#include "submit/resume/job_command.h"
+#include "submit/training/init_model.h"
+
+namespace spotps::submit {
+namespace {
+
+constexpr const char* kBucketDirectoryName = "converted-input";
+
+uint64_t hash_locations(const RunOptions& options, const pb::JobSpec& spec) {
+  uint64_t hash = spec.job_id();
+  for (const std::string& location : options.validation_paths) {
+    hash = base::hash_bytes(identify_location(location), hash);
+  }
+  return hash;
+}
+
+std::string get_file_name(const pb::JobSpec& spec, uint64_t rows_hash) {
+  return fmt::format("validation-{}-{:016x}.spotps", spec.job_id(), rows_hash);
+}
+
+// Synthetic rows need no file.
+std::vector<std::string> list_file_names(const pb::JobSpec& spec, const pb::ValidationCopy& copy) {
+  std::vector<std::string> names;
+  for (const uint64_t rows_hash : {copy.rows_hash(), copy.init_model_rows_hash()}) {
+    if (rows_hash != 0) names.push_back(get_file_name(spec, rows_hash));
+  }
+  return names;
+}
+
+// Prefers this machine's file. Returns kNotFound if the copy is lost.
+Result<std::string> locate_file(const RunOptions& options, const pb::JobSpec& spec,
+                                const std::string& name) {
+  const std::string path = object_store::join_location(options.scratch_directory, name);
+  if (std::error_code error; std::filesystem::exists(path, error)) return path;
+  ASSIGN_OR_RETURN(const auto directory,
+                   object_store::open_directory(spec.submission().validation().directory(),
+                                                {.stop_token = options.stop_token}));
+  RETURN_IF_ERROR(directory->get_file_size(name).status());
+  return directory->locate_file(name);
+}
+
+Result<bool> has_all_files(const RunOptions& options, const pb::JobSpec& spec) {
+  for (const std::string& name : list_file_names(spec, spec.submission().validation())) {
+    const Status status = locate_file(options, spec, name).status();
+    if (status.code() == ErrorCode::kNotFound) return false;
+    RETURN_IF_ERROR(status);
+  }
+  return true;
+}
+
+struct WrittenFile {
+  uint64_t rows_hash = 0;
+  uint64_t row_count = 0;  // With the malformed ones, which keep their indexes.
+};
+
+Result<WrittenFile> write_file(const RunOptions& options, const pb::JobSpec& spec,
+                               const pb::Manifest& manifest) {
+  base::FileSystem& file_system = base::get_posix_file_system();
+  const std::string& directory = options.scratch_directory;
+  const std::string path = directory + "/validation.spotps";
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(const data::RowCounts counts,
+                   data::convert_input(manifest, path, nullptr, /*keeps_bad_rows=*/true));
+  ASSIGN_OR_RETURN(const auto files, data::list_input_files(path));
+  ASSIGN_OR_RETURN(const uint64_t hash, data::hash_local_files(files, {}, options.stop_token));
+  const WrittenFile file = {hash | 1, counts.row_count + counts.bad_row_count};
+  RETURN_IF_ERROR(
+      file_system.rename_path(path, directory + "/" + get_file_name(spec, file.rows_hash)));
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return file;
+}
+
+std::set<std::string> list_features(const pb::InputSchema& schema) {
+  std::set<std::string> names;
+  for (const data::Column& column : data::make_feature_columns(schema)) names.insert(column.name);
+  for (const pb::ColumnCross& cross : schema.crosses()) names.insert(data::describe_cross(cross));
+  return names;
+}
+
+// Reads locations as `predict` does for the model with this schema.
+Result<pb::Manifest> make_init_model_manifest(const RunOptions& options, const pb::JobSpec& spec,
+                                              const pb::InputSchema& schema,
+                                              const std::vector<std::string>& locations) {
+  return models::make_model_manifest(schema,
+                                     {.locations = locations,
+                                      .label_type = pb::LABEL_IGNORED,
+                                      .max_bad_row_count = spec.max_bad_row_count(),
+                                      .keeps_location_order = true,
+                                      .listing_filter = make_output_filter(options)},
+                                     get_validation_scratch_directory(options) + "/init-model");
+}
+
+// Returns the value of init_model_rows_hash. It is also 0 if --validation lacks a dropped feature.
+Result<uint64_t> write_init_model_file(const RunOptions& options, const pb::JobSpec& spec,
+                                       const pb::InputSchema& job_schema, uint64_t row_count,
+                                       bool has_changed_files) {
+  ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(location));
+  const pb::InputSchema& schema = metadata.input_schema();
+  if (schema.format() == pb::FORMAT_DETECT ||
+      std::ranges::includes(list_features(job_schema), list_features(schema))) {
+    return uint64_t{0};
+  }
+  if (has_changed_files) {
+    return Status(ErrorCode::kFailedPrecondition,
+                  "--validation has changed, and its copy lacks the features that this job drops");
+  }
+  const auto manifest = make_init_model_manifest(options, spec, schema, options.validation_paths);
+  const auto file = manifest.ok() ? write_file(options, spec, *manifest) : manifest.status();
+  if (file.status().code() == ErrorCode::kInvalidArgument) {
+    spdlog::warn("--init-model is scored without the features that this job drops: {}",
+                 file.status().message());
+    return uint64_t{0};
+  }
+  RETURN_IF_ERROR(file.status());
+  if (file->row_count == row_count) return file->rows_hash;
+  return make_error(ErrorCode::kFailedPrecondition, "--validation had {} rows, and now has {}",
+                    row_count, file->row_count);
+}
+
+// Returns whether --validation still has the files of the copy that release 0.4.0 has left at path.
+bool has_files_of_earlier_copy(const RunOptions& options, const pb::JobSpec& spec,
+                               const std::string& path) {
+  const Result<std::string> listing = base::get_posix_file_system().read_file(path + ".listing");
+  const Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
+  if (!listing.ok() || !manifest.ok()) return false;
+  std::set<std::string> lines;
+  for (const pb::InputFile& stored_file : manifest->files()) {
+    const pb::InputFile& file = data::get_source_file(stored_file);
+    lines.insert(fmt::format("{}\t{} {}", base::hash_bytes(identify_location(file.location())),
+                             file.byte_count(), file.version()));
+  }
+  const std::set<std::string> recorded_lines = absl::StrSplit(*listing, '\n');
+  return lines == recorded_lines;
+}
+
+// Returns an empty message without --validation.
+Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::ModelSettings& model,
+                                      const pb::JobSpec& spec) {
+  pb::ValidationCopy copy;
+  if (options.validation_paths.empty()) return copy;
+  copy.set_locations_hash(hash_locations(options, spec));
+  RunOptions source = options;
+  // Release 0.4.0 has left this copy of the rows at the submission.
+  const std::string earlier_copy =
+      fmt::format("{}/validation-{:016x}.spotps", options.scratch_directory, copy.locations_hash());
+  std::error_code error;
+  const bool has_changed_files = std::filesystem::exists(earlier_copy, error) &&
+                                 !has_files_of_earlier_copy(options, spec, earlier_copy);
+  if (has_changed_files) source.validation_paths = {earlier_copy};
+  const Result<pb::Manifest> manifest = make_validation_manifest(source, spec);
+  RETURN_IF_ERROR(name_option("--validation", manifest.status()));
+  RETURN_IF_ERROR(
+      name_option("--validation", models::get_model(model.kind()).check_input(model, *manifest)));
+  if (manifest->has_synthetic()) return copy;
+  const Result<WrittenFile> file = write_file(options, spec, *manifest);
+  RETURN_IF_ERROR(name_option("--validation", file.status()));
+  copy.set_rows_hash(file->rows_hash);
+  if (has_warm_start(spec)) {
+    const auto hash = write_init_model_file(options, spec, manifest->schema(), file->row_count,
+                                            has_changed_files);
+    if (hash.ok()) {
+      copy.set_init_model_rows_hash(*hash);
+    } else if (compares_with_initial_model(options, spec)) {
+      return make_comparison_error(hash.status());
+    }
+  }
+  copy.set_directory(options.output_url.empty()
+                         ? std::filesystem::absolute(options.scratch_directory, error).string()
+                         : object_store::join_location(options.output_url, kBucketDirectoryName));
+  return copy;
+}
+
+Status upload_file(const std::string& path, object_store::FileWriter& writer) {
+  constexpr uint64_t kBufferBytes = 4 << 20;
+  ASSIGN_OR_RETURN(const auto file,
+                   base::get_posix_file_system().open_file(path, base::OpenMode::kRead));
+  ASSIGN_OR_RETURN(const uint64_t byte_count, file->get_size());
+  std::string buffer;
+  for (uint64_t offset = 0; offset < byte_count; offset += buffer.size()) {
+    buffer.resize(std::min(kBufferBytes, byte_count - offset));
+    RETURN_IF_ERROR(file->read_at(offset, std::as_writable_bytes(std::span(buffer))));
+    RETURN_IF_ERROR(writer.append_bytes(buffer));
+  }
+  return writer.finish_file("");
+}
+
+Status upload_copy(const RunOptions& options, const pb::JobSpec& spec,
+                   const pb::ValidationCopy& copy) {
+  for (const std::string& name : list_file_names(spec, copy)) {
+    ASSIGN_OR_RETURN(
+        const auto directory,
+        object_store::open_directory(copy.directory(), {.stop_token = options.stop_token}));
+    ASSIGN_OR_RETURN(const auto writer, directory->create_file(name));
+    RETURN_IF_ERROR(upload_file(options.scratch_directory + "/" + name, *writer));
+  }
+  return {};
+}
+
+}  // namespace
+
+Status pin_validation_rows(const RunOptions& options, const pb::Workload& workload,
+                           pb::JobSpec& spec) {
+  if (!models::get_model(workload.model().kind()).is_predictive()) {
+    // The workers score these rows, in clocks that only the planning can add.
+    if (options.validation_paths.empty() || workload.has_validation_manifest()) return {};
+    return make_error(kOtherJobUnfinished, "the unfinished job {} has no --validation",
+                      spec.job_id());
+  }
+  const pb::ValidationCopy& recorded = spec.submission().validation();
+  const bool has_same_locations = recorded.locations_hash() == hash_locations(options, spec);
+  if (has_same_locations) {
+    ASSIGN_OR_RETURN(const bool is_intact, has_all_files(options, spec));
+    if (is_intact) return {};
+  }
+  const Result<pb::ValidationCopy> copy = write_copy(options, workload.model(), spec);
+  const bool has_same_rows =
+      copy.ok() && recorded.rows_hash() != 0 && copy->rows_hash() == recorded.rows_hash();
+  if (spec.submission().has_validation() && !has_same_rows &&
+      (has_same_locations || options.job_id == 0)) {
+    return make_error(
+        has_same_locations || !copy.ok() ? ErrorCode::kFailedPrecondition : kOtherJobUnfinished,
+        "{0}, and {1}. Restore the rows; or add --job-id {2}, and name other files or omit "
+        "--validation",
+        has_same_locations ? "the job's copy of --validation is lost"
+                           : "the unfinished job has another --validation",
+        copy.ok() ? "this command does not have its rows"
+                  : "its rows cannot be read from " + copy.status().message(),
+        spec.job_id());
+  }
+  RETURN_IF_ERROR(copy.status());
+  spec.mutable_submission()->clear_validation();
+  if (options.validation_paths.empty()) return {};
+  if (!options.output_url.empty()) RETURN_IF_ERROR(upload_copy(options, spec, *copy));
+  *spec.mutable_submission()->mutable_validation() = *copy;
+  return {};
+}
+
+Result<pb::Manifest> open_validation_copy(const RunOptions& options, const pb::JobSpec& spec) {
+  RunOptions source = options;
+  if (const uint64_t rows_hash = spec.submission().validation().rows_hash(); rows_hash != 0) {
+    ASSIGN_OR_RETURN(const std::string location,
+                     locate_file(options, spec, get_file_name(spec, rows_hash)));
+    source.validation_paths = {location};
+  }
+  return make_validation_manifest(source, spec);
+}
+
+Result<std::optional<pb::Manifest>> open_init_model_copy(const RunOptions& options,
+                                                         const pb::JobSpec& spec,
+                                                         const std::string& model_location) {
+  const uint64_t rows_hash = spec.submission().validation().init_model_rows_hash();
+  if (rows_hash == 0) return std::optional<pb::Manifest>();
+  ASSIGN_OR_RETURN(const std::string location,
+                   locate_file(options, spec, get_file_name(spec, rows_hash)));
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(model_location));
+  ASSIGN_OR_RETURN(pb::Manifest manifest,
+                   make_init_model_manifest(options, spec, metadata.input_schema(), {location}));
+  return std::optional(std::move(manifest));
+}
+
+Status remove_validation_copy(const pb::JobSpec& spec) {
+  const pb::ValidationCopy& copy = spec.submission().validation();
+  for (const std::string& name : list_file_names(spec, copy)) {
+    ASSIGN_OR_RETURN(const auto directory, object_store::open_directory(copy.directory()));
+    RETURN_IF_ERROR(directory->remove_file(name));
+  }
+  return {};
+}
+
+bool compares_with_initial_model(const RunOptions& options, const pb::JobSpec& spec) {
+  return has_warm_start(spec) && !std::isinf(options.quality_limits.max_regression);
+}
+
+Status make_comparison_error(const Status& error) {
+  return make_error(error.code(),
+                    "cannot compare the model with --init-model: {}; repeat the command once it is "
+                    "readable, or with --max-regression inf",
+                    error.message());
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,258 @@
+#include "submit/export/shard_export.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <set>
+#include <utility>
+
+#include "base/file_progress.h"
+#include "base/file_system.h"
+#include "base/hash.h"
+#include "base/random.h"
+#include "models/store/stored_model.h"
+#include "object_store/local_directory.h"
+#include "object_store/s3_requests.h"
+#include "submit/export/shard_holders.h"
+#include "submit/training/init_model.h"
+#include "table/part_format.h"
+#include "table/record_codec.h"
+#include "table/shard_writer.h"
+
+namespace spotps::submit {
+namespace {
+
+// The threads mostly wait for servers and for storage, so their numbers do not follow the CPUs.
+constexpr int kMaxCopyCount = 24;
+constexpr int kMaxUploadCount = 192;
+
+using ShardParts = std::vector<pb::ModelPart>;
+
+// Thread-safe.
+class ShardExporter {
+ public:
+  ShardExporter(const RunOptions& options, const pb::JobReply& job,
+                object_store::Directory& directory)
+      : options_(options),
+        job_(job),
+        directory_(directory),
+        upload_location_(directory.locate_file(
+            is_remote() ? ""
+                        : table::make_staging_directory_name(base::generate_system_random()))) {}
+
+  ShardExporter(const ShardExporter&) = delete;
+  ShardExporter& operator=(const ShardExporter&) = delete;
+
+  // A server that has been given up on can then add no file to the model.
+  ~ShardExporter() {
+    if (!is_remote()) static_cast<void>(files_.remove_path(upload_location_));
+  }
+
+  Status create_staging_directory() {
+    if (is_remote() || ::mkdir(upload_location_.c_str(), 0777) == 0) return {};
+    return make_errno_error("create directory", upload_location_);
+  }
+
+  Result<ShardParts> export_shard(ShardHolder& holder) {
+    if (may_upload(holder.address)) {
+      ASSIGN_OR_RETURN(const pb::UploadReply reply, request_upload(holder));
+      Result<ShardParts> parts = accept_upload(reply, holder.shard);
+      if (parts.ok()) return parts;
+      disable_uploads(holder.address, parts.status().message());
+    }
+    acquire_copy_slot();
+    const absl::Cleanup release_slot = [this] { release_copy_slot(); };
+    return copy_snapshot(holder);
+  }
+
+ private:
+  bool is_remote() const { return object_store::is_s3_url(directory_.locate_file("")); }
+
+  // Succeeds only if this process finds the files that the server has written.
+  Result<ShardParts> accept_upload(const pb::UploadReply& reply, protocol::ShardId shard) const {
+    if (reply.parts_size() != job_.spec().tables_size()) {
+      return Status(ErrorCode::kUnavailable, reply.failure_reason());
+    }
+    return accept_parts({reply.parts().begin(), reply.parts().end()}, shard);
+  }
+
+  // Local parts are written in the staging directory, whose name is unique. If another export has
+  // replaced directory_, they are thus missing, and cannot overwrite that export's parts.
+  Result<ShardParts> accept_parts(ShardParts parts, protocol::ShardId shard) const {
+    for (int table_index = 0; table_index < std::ssize(parts); ++table_index) {
+      pb::ModelPart& part = parts[table_index];
+      if (part.row_count() == 0) continue;
+      if (!is_remote()) {
+        const std::string staged_path = object_store::join_location(upload_location_, part.file());
+        part.set_file(table::make_part_name(table_index, shard, ""));
+        RETURN_IF_ERROR(files_.rename_path(staged_path, directory_.locate_file(part.file())));
+      }
+      RETURN_IF_ERROR(directory_.check_file_size(
+          part.file(), models::get_part_file_size(job_.spec().tables(table_index), part)));
+    }
+    return parts;
+  }
+
+  bool may_upload(const std::string& address) {
+    const std::lock_guard lock(mutex_);
+    return !servers_without_storage_.contains(address);
+  }
+
+  void disable_uploads(const std::string& address, const std::string& reason) {
+    const std::lock_guard lock(mutex_);
+    if (!servers_without_storage_.insert(address).second) return;
+    if (is_remote()) {
+      spdlog::warn("the shards of server {} pass through this machine: {}", address, reason);
+    } else if (servers_without_storage_.size() == 1) {
+      spdlog::info("shards pass through this machine if their server cannot write --output");
+    }
+  }
+
+  void acquire_copy_slot() {
+    std::unique_lock lock(mutex_);
+    copy_finished_.wait(lock, [this] { return copy_count_ < kMaxCopyCount; });
+    ++copy_count_;
+  }
+
+  void release_copy_slot() {
+    const std::lock_guard lock(mutex_);
+    --copy_count_;
+    copy_finished_.notify_one();
+  }
+
+  Result<pb::UploadReply> request_upload(ShardHolder& holder) const {
+    pb::Message request;
+    pb::UploadRequest& upload = *request.mutable_upload_request();
+    *upload.mutable_shard() = holder.describe_shard();
+    upload.set_upload_id(base::generate_system_random());
+    upload.set_directory_url(resolve_links(upload_location_));
+    if (is_remote()) upload.set_resolved_url(object_store::resolve_s3_url(upload_location_));
+    while (true) {
+      ASSIGN_OR_RETURN(const client::ServerReply reply,
+                       holder.call_server(request, pb::Message::kUploadReply));
+      base::record_file_progress();  // The server ends an upload whose writes have stalled.
+      if (reply.message.upload_reply().has_ended()) return reply.message.upload_reply();
+    }
+  }
+
+  Result<ShardParts> copy_snapshot(ShardHolder& holder) const {
+    pb::Message request;
+    pb::SnapshotRequest& position = *request.mutable_snapshot_request();
+    position.set_shard(holder.shard);
+    position.set_min_applied_index(job_.sealed_index());
+    // Other machines require TLS, and the link to them limits the export.
+    position.set_accepts_compression(!options_.cluster.credentials_directory.empty());
+    const std::string name_suffix =
+        table::make_part_suffix(job_.spec().job_id(), "submitter", base::generate_system_random());
+    const auto staging_directory = object_store::make_local_directory(upload_location_);
+    table::ShardWriter writer(is_remote() ? directory_ : *staging_directory, job_.spec().tables(),
+                              holder.shard, name_suffix);
+    std::vector<uint64_t> byte_counts(job_.spec().tables_size());
+    while (true) {
+      ASSIGN_OR_RETURN(const client::ServerReply reply, fetch_chunk(holder, request));
+      const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
+      if (!reply.payload.empty()) {
+        RETURN_IF_ERROR(writer.finish_tables_before(chunk.table()));
+        RETURN_IF_ERROR(writer.append_records(chunk.table(), reply.payload.span()));
+        byte_counts[chunk.table()] += reply.payload.size();
+      }
+      if (chunk.is_last_chunk()) {
+        if (!is_complete(chunk, byte_counts)) return holder.report_failure("rows are missing");
+        ASSIGN_OR_RETURN(ShardParts parts, writer.finish());
+        return accept_parts(std::move(parts), holder.shard);
+      }
+      position.set_snapshot_id(chunk.snapshot_id());
+      position.set_chunk_index(position.chunk_index() + 1);
+    }
+  }
+
+  Result<client::ServerReply> fetch_chunk(ShardHolder& holder, const pb::Message& request) const {
+    ASSIGN_OR_RETURN(client::ServerReply reply,
+                     holder.call_server(request, pb::Message::kSnapshotReply));
+    const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
+    const pb::SnapshotRequest& position = request.snapshot_request();
+    if (!chunk.available() || chunk.applied_index() < job_.sealed_index() ||
+        (position.chunk_index() > 0 && chunk.snapshot_id() != position.snapshot_id())) {
+      return holder.report_failure(
+          fmt::format("it has no snapshot at log index {}", job_.sealed_index()));
+    }
+    if (chunk.sealed_hash() != job_.sealed_hash()) {
+      return holder.report_failure("its rows come from a log that etcd no longer holds");
+    }
+    if (!decompress_payload(reply) ||
+        base::hash_bytes(reply.payload.span()) != chunk.payload_checksum()) {
+      return holder.report_failure("a chunk has a wrong checksum");
+    }
+    return reply;
+  }
+
+  // Returns false if the payload is malformed.
+  bool decompress_payload(client::ServerReply& reply) const {
+    const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
+    if (!chunk.is_compressed()) return true;
+    if (std::cmp_greater_equal(chunk.table(), job_.spec().tables_size())) return false;
+    const auto records = table::decompress_records(
+        reply.payload.view(), get_table_record_bytes(chunk.table()), net::kMaxFramePayloadBytes);
+    reply.payload = records.value_or(base::Buffer());
+    return records.has_value();
+  }
+
+  size_t get_table_record_bytes(uint32_t table) const {
+    return table::get_record_bytes(
+        protocol::make_row_layout(job_.spec().tables(static_cast<int>(table))));
+  }
+
+  bool is_complete(const pb::SnapshotReply& last_chunk,
+                   const std::vector<uint64_t>& byte_counts) const {
+    if (last_chunk.row_counts_size() != job_.spec().tables_size()) return false;
+    for (int table = 0; table < job_.spec().tables_size(); ++table) {
+      const size_t record_bytes = get_table_record_bytes(table);
+      if (byte_counts[table] != last_chunk.row_counts(table) * record_bytes) return false;
+    }
+    return true;
+  }
+
+  const RunOptions& options_;
+  const pb::JobReply& job_;
+  object_store::Directory& directory_;
+  const std::string upload_location_;
+  base::FileSystem& files_ = base::get_posix_file_system();
+
+  std::mutex mutex_;
+  std::set<std::string> servers_without_storage_;
+  std::condition_variable copy_finished_;
+  int copy_count_ = 0;
+};
+
+void add_parts(const ShardParts& parts, std::vector<pb::ModelTable>& tables) {
+  for (size_t index = 0; index < parts.size(); ++index) {
+    if (parts[index].row_count() == 0) continue;
+    *tables[index].add_parts() = parts[index];
+    tables[index].set_row_count(tables[index].row_count() + parts[index].row_count());
+  }
+}
+
+}  // namespace
+
+Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
+                                                  const pb::JobReply& job,
+                                                  object_store::Directory& directory) {
+  std::vector<pb::ModelTable> tables;
+  for (const pb::TableSpec& spec : job.spec().tables())
+    *tables.emplace_back().mutable_spec() = spec;
+
+  ShardExporter exporter(options, job, directory);
+  RETURN_IF_ERROR(exporter.create_staging_directory());
+  std::vector<ShardParts> shards(job.shard_map().shards_size());
+  RETURN_IF_ERROR(process_shards(options, job, kMaxUploadCount, [&](ShardHolder& holder) {
+    ASSIGN_OR_RETURN(shards[holder.shard], exporter.export_shard(holder));
+    return Status();
+  }));
+  for (const ShardParts& parts : shards) add_parts(parts, tables);
+  return tables;
+}
+
+}  // namespace spotps::submit

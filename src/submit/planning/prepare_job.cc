@@ -1,0 +1,106 @@
+#include "submit/planning/prepare_job.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "data/features/schema_compatibility.h"
+#include "data/parallel_scan.h"
+#include "models/custom/custom_manifest.h"
+#include "models/model.h"
+#include "models/store/load_units.h"
+#include "models/store/model_input.h"
+#include "models/workload.h"
+#include "submit/evaluation/custom_validation.h"
+#include "submit/evaluation/quality_gate.h"
+#include "submit/job_errors.h"
+#include "submit/resume/job_command.h"
+#include "submit/training/init_model.h"
+#include "submit/training/warm_start.h"
+
+namespace spotps::submit {
+namespace {
+
+Status add_custom_validation(const RunOptions& options, pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(pb::Manifest manifest, make_validation_manifest(options, spec));
+  RETURN_IF_ERROR(data::check_rows(manifest));
+  return add_validation_clocks(std::move(manifest), spec);
+}
+
+Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(model_directory));
+  RETURN_IF_ERROR(plan_warm_start(metadata, spec));
+  if (models::has_block_checksums(metadata)) {
+    spec.set_init_model_location(resolve_links(model_directory));
+  }
+  ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
+  models::include_libffm_fields(metadata.model_settings().field_count(), workload);
+  spec.set_workload(workload.SerializeAsString());
+  return data::check_same_keys(metadata.input_schema(), models::get_model_schema(workload));
+}
+
+std::string describe_setting(const pb::JobSpec& spec, const std::string& name) {
+  const auto entry = spec.settings().find(name);
+  return entry == spec.settings().end() ? "unset" : fmt::format("\"{}\"", entry->second);
+}
+
+}  // namespace
+
+std::string get_validation_scratch_directory(const RunOptions& options) {
+  return options.output_directory + "/converted-validation";
+}
+
+Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  if (workload.model().kind() == pb::MODEL_INTEGER || !workload.has_manifest()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--model is {}; expected lr, fm, mf, dcn, or custom with --data",
+                      spec.model());
+  }
+  return models::make_model_manifest(
+      models::get_model_schema(workload),
+      {.locations = options.validation_paths,
+       .label_type = workload.manifest().label_type(),
+       .max_bad_row_count = spec.max_bad_row_count(),
+       .uses_field_indexes = models::get_model(workload.model().kind()).has_network(),
+       .keeps_location_order = true,
+       .listing_filter = make_output_filter(options)},
+      get_validation_scratch_directory(options));
+}
+
+Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
+  RETURN_IF_ERROR(validate_quality_limits(options.quality_limits, spec));
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  if (!options.validation_paths.empty() &&
+      !models::get_model(workload.model().kind()).is_predictive()) {
+    RETURN_IF_ERROR(name_option("--validation", add_custom_validation(options, spec)));
+  }
+  if (!options.init_model_directory.empty()) {
+    RETURN_IF_ERROR(
+        name_option("--init-model " + object_store::redact_location(options.init_model_directory),
+                    add_warm_start(options.init_model_directory, spec)));
+  }
+  *spec.mutable_prices() = options.prices;
+  spec.set_epoch_count(workload.layout().epoch_count());
+  return spec;
+}
+
+Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& requested_spec) {
+  std::set<std::string> names;
+  for (const pb::JobSpec* spec : {&running_spec, &requested_spec}) {
+    for (const auto& [name, value] : spec->settings()) names.insert(name);
+  }
+  std::vector<std::string> differences;
+  for (const std::string& name : names) {
+    const std::string running_value = describe_setting(running_spec, name);
+    const std::string requested_value = describe_setting(requested_spec, name);
+    if (running_value == requested_value) continue;
+    differences.push_back(
+        fmt::format("{} was {} and is now {}", name, running_value, requested_value));
+  }
+  if (differences.empty()) return {};
+  return make_error(kOtherJobUnfinished, "an unfinished job has different settings: {}",
+                    fmt::join(differences, "; "));
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,192 @@
+#include "submit/publication/job_results.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "base/file_system.h"
+#include "models/custom/custom_manifest.h"
+#include "models/model.h"
+#include "models/store/model_input.h"
+#include "models/workload_packing.h"
+#include "submit/evaluation/quality_gate.h"
+#include "submit/evaluation/validation_copy.h"
+#include "submit/export/commit_history.h"
+#include "submit/export/shard_export.h"
+#include "submit/export/shard_holders.h"
+#include "submit/job_errors.h"
+#include "submit/planning/model_settings.h"
+#include "submit/planning/prepare_job.h"
+#include "submit/publication/job_output.h"
+#include "submit/publication/mount_watchdog.h"
+#include "submit/resume/input_check.h"
+#include "submit/resume/job_command.h"
+#include "submit/resume/model_identity.h"
+#include "table/shard_writer.h"
+
+namespace spotps::submit {
+namespace {
+
+constexpr base::Duration kFinishTimeout = std::chrono::seconds(30);
+
+class ResultWriter {
+ public:
+  ResultWriter(const RunOptions& options, client::OperatorClient& client, const pb::JobReply& job,
+               const pb::Workload& workload, JobOutput& output)
+      : options_(options), client_(client), job_(job), workload_(workload), output_(output) {}
+
+  Status write_results(ValidationPrefetch& validation, RunMeasurements measurements) {
+    const base::TimePoint export_start_time = std::chrono::steady_clock::now();
+    ASSIGN_OR_RETURN(const pb::JobStatus status,
+                     client_.fetch_status(false, options_.outage_timeout));
+    if (const Status verdict = check_has_rows(status); !verdict.ok()) return fail_job(verdict);
+
+    BackgroundTask<Result<Evaluation>> evaluation_task(options_, [&](const RunOptions& options) {
+      Result<Evaluation> evaluation = evaluate_model(options, job_, workload_, status, validation);
+      measurements.evaluation_seconds = get_seconds_since(export_start_time);
+      return evaluation;
+    });
+    BackgroundTask<Result<std::string>> history_task(
+        options_, [&](const RunOptions& options) -> Result<std::string> {
+          ASSIGN_OR_RETURN(const auto client,
+                           client::OperatorClient::create(options.cluster, options.stop_token));
+          return fetch_commit_history(*client, job_.spec(), status, options.outage_timeout);
+        });
+    BackgroundTask<Status> input_task(options_, [&](const RunOptions& options) {
+      return check_input_before_publishing(options, job_.spec(), workload_);
+    });
+    ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, write_parts(status));
+    RETURN_IF_ERROR(input_task.take_value());
+    ASSIGN_OR_RETURN(const std::string history, history_task.take_value());
+    measurements.export_seconds = get_seconds_since(export_start_time);
+    ASSIGN_OR_RETURN(const Evaluation evaluation, evaluation_task.take_value());
+    measurements.wall_seconds = get_seconds_since(options_.start_time);
+    protocol::Json report = make_report(status, metadata, measurements, evaluation.validation);
+    report.update(make_input_report(workload_));
+    report["gate_result"] = evaluation.get_result_name();
+    const bool is_rejected = !evaluation.rejection_reason.empty();
+    if (is_rejected) report["rejection_reason"] = evaluation.rejection_reason;
+    RETURN_IF_ERROR(write_report(report, history));
+    return is_rejected ? reject_model(metadata, evaluation.rejection_reason)
+                       : publish_model(metadata);
+  }
+
+ private:
+  Status check_has_rows(const pb::JobStatus& status) const {
+    if (!workload_.has_manifest() || workload_.model().kind() == pb::MODEL_CUSTOM ||
+        status.totals().example_count() > 0) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition, "the input has no usable rows ({} malformed)",
+                      status.totals().bad_row_count());
+  }
+
+  // Only for a verdict on the model, which recurs on every retry: the servers delete the job's
+  // files. Returns status.
+  Status fail_job(const Status& status) {
+    const Status finish_status =
+        finish_job(options_, client_, job_.spec().job_id(), status.message());
+    if (!finish_status.ok()) spdlog::warn("cannot log the failure: {}", finish_status.message());
+    pb::JobStatus failed_status;
+    failed_status.set_phase(pb::PHASE_FAILED);
+    options_.on_status(failed_status);
+    return status;
+  }
+
+  Result<pb::ModelMetadata> write_parts(const pb::JobStatus& status) {
+    const pb::JobSpec& spec = job_.spec();
+    RETURN_IF_ERROR(output_.begin_export());
+    const auto tables = export_shards(options_, job_, output_.get_part_directory());
+    if (tables.status().code() == table::kValueNotFinite) return fail_job(tables.status());
+    RETURN_IF_ERROR(tables.status());
+    pb::ModelMetadata metadata;
+    metadata.set_job_id(spec.job_id());
+    metadata.set_model(spec.model());
+    metadata.set_example_count(spec.initial_example_count() + status.totals().example_count());
+    *metadata.mutable_model_settings() = workload_.model();
+    *metadata.mutable_input_schema() = models::get_model_schema(workload_);
+    *metadata.mutable_job_settings() = spec.settings();
+    if (const float ratio = workload_.training().uncapped_scale_ratio(); ratio > 0) {
+      (*metadata.mutable_job_settings())[kUncappedScaleRatioSetting] = fmt::to_string(ratio);
+    }
+    // The conversion of the job has replaced them, so a warm start must not inherit them.
+    if (!spec.legacy_tables().empty())
+      remove_legacy_rate_settings(*metadata.mutable_job_settings());
+    models::store_detected_label_type(workload_, metadata);
+    store_model_identity(options_.command_identity, spec, metadata);
+    metadata.set_shard_count(job_.shard_map().shards_size());
+    metadata.mutable_tables()->Assign(tables->begin(), tables->end());
+    return metadata;
+  }
+
+  Status write_report(const protocol::Json& report, const std::string& history) {
+    RETURN_IF_ERROR(
+        output_.write_reports({job_.spec().job_id(), history, protocol::format_json(report)}));
+    std::fputs(format_report_summary(report).c_str(), stderr);
+    return base::get_posix_file_system().remove_path(get_validation_scratch_directory(options_));
+  }
+
+  Status publish_model(const pb::ModelMetadata& metadata) {
+    // A cancel that precedes this record in the log leaves no model.
+    ASSIGN_OR_RETURN(
+        const pb::JobReply job,
+        client_.control_job(metadata.job_id(),
+                            client::make_control_request(pb::ControlRequest::START_PUBLISHING),
+                            options_.outage_timeout));
+    RETURN_IF_ERROR(check_is_sealed(job, metadata.job_id()));
+    ASSIGN_OR_RETURN(const std::string location, output_.publish_model(metadata));
+    std::fputs(fmt::format("Model: {}\n", location).c_str(), stderr);
+    return {};
+  }
+
+  Status reject_model(const pb::ModelMetadata& metadata, const std::string& reason) {
+    ASSIGN_OR_RETURN(const std::string location, output_.keep_rejected_model(metadata));
+    return fail_job(make_error(kModelRejected, "{}. The rejected model is {}", reason, location));
+  }
+
+  const RunOptions& options_;
+  client::OperatorClient& client_;
+  const pb::JobReply& job_;
+  const pb::Workload& workload_;
+  JobOutput& output_;
+};
+
+}  // namespace
+
+Status write_job_results(const RunOptions& options, client::OperatorClient& client,
+                         const pb::JobReply& job, const pb::Workload& workload,
+                         ValidationPrefetch& validation, RunMeasurements measurements) {
+  const MountWatchdog watchdog(options);
+  ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
+  return ResultWriter(options, client, job, workload, *output)
+      .write_results(validation, std::move(measurements));
+}
+
+Status check_owns_job(const RunOptions& options, const pb::JobSpec& spec) {
+  const uint64_t output_hash = spec.submission().output_hash();
+  if (output_hash == 0 || output_hash == hash_output_location(options)) return {};
+  return make_error(kOtherJobUnfinished, "a command with another --output has resumed job {}",
+                    spec.job_id());
+}
+
+Status finish_job(const RunOptions& options, client::OperatorClient& client, uint64_t job_id,
+                  const std::string& failure_reason) {
+  const base::Duration timeout = std::max(kFinishTimeout, options.outage_timeout);
+  ASSIGN_OR_RETURN(const pb::JobReply job, client.fetch_job(job_id, timeout));
+  RETURN_IF_ERROR(check_owns_job(options, job.spec()));
+  const auto action =
+      failure_reason.empty() ? pb::ControlRequest::MARK_EXPORTED : pb::ControlRequest::FAIL;
+  RETURN_IF_ERROR(
+      client.control_job(job_id, client::make_control_request(action, failure_reason), timeout)
+          .status());
+  remove_job_files(job.spec());
+  return {};
+}
+
+void remove_job_files(const pb::JobSpec& spec) {
+  static_cast<void>(models::remove_workload_file(spec.workload()));
+  static_cast<void>(remove_validation_copy(spec));
+}
+
+}  // namespace spotps::submit

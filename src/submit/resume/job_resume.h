@@ -1,0 +1,22 @@
+#pragma once
+
+#include "submit/resume/job_command.h"
+
+namespace spotps::submit {
+
+// Plans and prepares a new job, with command.run.init_model_directory as its warm start.
+Result<pb::JobSpec> plan_command(const JobCommand& command);
+
+// Returns kNotFound if run has --job-id, which never starts a job.
+Status check_may_start_job(const RunOptions& run);
+
+// Returns stored_spec with command's --max-bad-rows, which may be higher, and with the present
+// locations of its files.
+//
+// Returns kOtherJobUnfinished unless command is the one that submitted the job, or names it with
+// --job-id; and if a recorded file has changed. Without --job-id, the job's files may be gone or
+// --data may have others, but not both.
+Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
+                                      bool is_sealed);
+
+}  // namespace spotps::submit
