@@ -5,7 +5,7 @@
 A deep model needs hundreds of windows, and every replica takes each window's step. The targets are 2.5 us of server CPU time for
 each `dcn` example, and no commit that waits over 50 ms for a step, also with 20M dense weights. In 0.4.0 a `muon` step on 20M weights took one replica 2.4 s.
 
-All figures are from one Xeon with AVX-512, whose load average was 60 to 95 on 32 cores. Each cluster's processes shared four
+All figures are from one Xeon with AVX-512, whose load average was 60 to 95 on 32 cores. Unless stated, a cluster's processes shared four
 cores, the data is synthetic, and times are CPU times unless they are latencies. The same loop varied by a factor of 1.7 within minutes, so compare only within a table.
 
 ## Profile
@@ -29,7 +29,8 @@ one run each. A job of this size closes a window after every push. "Before" alre
 
 This work changed the step, AdaGrad and the register state described below; the other differences are mostly noise. **No measured run meets 2.5 us.** A job of 3 billion rows
 has about 750,000 rows in a window and 0.16 new keys for each example, which would leave about 2.2 us of the last column. That is an estimate, and it omits TLS and the
-slower lookups of a table 170 times as large. An example also takes 880 network bytes, of which the dense layers are about 215, against a target of 400.
+slower lookups of a table 170 times as large. On eight cores the job of 1.5M rows took 4.90 us, and 3.97 us with pushes of 30,000 rows.
+An example also takes 880 network bytes, of which the dense layers are about 215, against a target of 400; with 30,000 rows it takes 745.
 
 ## Roofline
 
@@ -90,6 +91,9 @@ One worker pushes 20M `muon` weights in each clock. All eight push 64 small rows
 
 **This still misses 50 ms.** The steps saturate the four cores that the servers share with the workers and etcd, so the rest may be waiting for a core; we did not separate that.
 A pull that arrives during a step still waits for it: up to 570 ms here. On 24 servers of 4 cores, the 860 ms of both replicas' steps would take 9 to 18 ms, by calculation.
+
+On all 32 cores, with 16 threads in each server and other load on the cores and the disk, the pushes showed no gain. Their 99th percentile was 94, 113 and 136 ms before, and 530, 122 and 128 ms
+after; we did not find the cause of the 530. The longest pull fell from 371, 341 and 261 ms to 127, 115 and 119 ms. The 50 ms target needs a quiet machine.
 
 ## What failed
 
