@@ -60,8 +60,10 @@ The remaining 7 bytes are the price of whole checkpoints. Only incremental ones 
 The simulated disks now report a write beyond their capacity, and grow until they suffice. That found two underestimates in 5,000 seeds,
 both of the padding of checkpoint chunks: for rows that were admitted but not yet applied, and for chunks that wide rows leave half empty.
 
+A [review](review-of-servers-0.5.0.md) added the revocation of excess pushes, and delayed moves until a shortage of memory has lasted.
+
 ## Costs and limits
 
 - A job whose rows took over about two thirds of a disk used to crawl, and now pauses.
-- The limit on grants counts attempts that are still computing, and every key as new, so small servers can hold back a large fleet.
-- The size of [the first updates](bugs/first-updates-exceed-server-memory.md) is an assumption, and so is that of updates far larger than the recent ones.
+- The limit on grants counts attempts that are still computing, and every key as new, so [small servers can hold back a large fleet](bugs/small-servers-limit-computing-attempts.md).
+- The size of [the first updates](bugs/first-updates-exceed-server-memory.md) is an assumption, and so is that of updates far larger than the recent ones. [Larger ones can abort a server](bugs/very-large-updates-abort-servers.md).

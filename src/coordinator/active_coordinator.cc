@@ -234,7 +234,7 @@ void ActiveCoordinator::manage_replicas() {
   replicas_->tick();
   workers_.close_newest_sessions(replicas_->get_max_worker_count());
   workers_.set_pause_reason(replicas_->get_pause_reason());
-  workers_.set_max_run_count(replicas_->get_max_attempt_count());
+  workers_.set_max_run_count(replicas_->get_max_attempt_count(), replicas_->has_lasting_shortage());
 }
 
 // Missing peers alone prove nothing: they may be down. Either a standby hears them, or this

@@ -543,6 +543,10 @@ void ReplicaManager::append_change(pb::ShardMapChanged change) {
   log_.append(std::move(record));
 }
 
+bool ReplicaManager::has_lasting_shortage() const {
+  return slow_check_time_ - sufficient_resources_time_ >= rpc::kNodeTimeout;
+}
+
 // A move in progress, or the return of a lost server, may still make room.
 void ReplicaManager::pause_if_model_cannot_fit() {
   const std::string description = describe_exhausted_resource();
@@ -642,7 +646,7 @@ std::string ReplicaManager::find_pause_reason() const {
                        servers_.get_servers()[server_id].last_error, cause);
   }
   if (std::string description = describe_exhausted_resource(); !description.empty())
-    return description;
+    return description + "; add servers";
   for (std::string& reason : list_overload_reasons()) {
     if (!reason.empty()) return std::move(reason);
   }

@@ -25,6 +25,8 @@ class ReplicaManager {
 
   // Returns the number of attempts for which every server with a replica has memory and disk space.
   size_t get_max_attempt_count() const { return max_attempt_count_; }
+  // True once a server has been out of memory or disk space for rpc::kNodeTimeout.
+  bool has_lasting_shortage() const;
 
   // Counts the shards that no live server has intact, and names the servers whose disks can bring
   // them back. Empty if there are none.

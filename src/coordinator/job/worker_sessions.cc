@@ -183,6 +183,8 @@ void WorkerSessions::flush_effects() {
                                    ? "the submitter is reading the initial model for the validation"
                                    : pause_reason_);
   scheduler_->set_max_run_count(max_run_count_);
+  if (std::exchange(is_run_count_enforced_, false))
+    scheduler_->revoke_excess_pushes(context_.get_running_time());
   SchedulerEffects effects = scheduler_->take_effects(context_.get_running_time());
   for (std::span<const protocol::AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxAbortedAttemptsPerRecord));

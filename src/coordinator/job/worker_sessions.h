@@ -38,7 +38,11 @@ class WorkerSessions {
 
   // No unit is granted while the reason is not empty.
   void set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
-  void set_max_run_count(size_t count) { max_run_count_ = count; }
+  // With is_enforced, pushes beyond count are revoked too.
+  void set_max_run_count(size_t count, bool is_enforced) {
+    max_run_count_ = count;
+    is_run_count_enforced_ = is_enforced;
+  }
   // See StatusRequest.training_delay_ms.
   void delay_training(base::Duration duration);
 
@@ -117,6 +121,7 @@ class WorkerSessions {
 
   std::string pause_reason_;
   size_t max_run_count_ = SIZE_MAX;
+  bool is_run_count_enforced_ = false;
   base::TimePoint training_delay_end_time_;
 
   UsageMeter usage_meter_;

@@ -231,6 +231,19 @@ void Scheduler::handle_durable_state(const protocol::JobState& state, base::Time
 
 void Scheduler::set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
 
+void Scheduler::revoke_excess_pushes(base::TimePoint now) {
+  advance_time(now);
+  const auto is_pushing = [this](protocol::AttemptId attempt_id) {
+    WorkerState& worker = workers_.at(leases_.at(attempt_id).worker_id);
+    return worker.find_attempt(attempt_id)->phase == pb::ATTEMPT_PUSHING;
+  };
+  std::vector<UnitIndex> indexes;
+  for (const auto& [end, run] : runs_) {
+    if (std::ranges::any_of(run.value.attempt_ids, is_pushing)) indexes.push_back(run.units.begin);
+  }
+  for (; indexes.size() > max_run_count_; indexes.pop_back()) revoke_run(indexes.back());
+}
+
 SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
   advance_time(now);
   const std::optional<JobPause>& pause = failure_policy_.get_pause();

@@ -90,6 +90,9 @@ class Scheduler {
   void set_pause_reason(std::string reason);
   // The same while this many runs are in flight: the servers have no space for more updates.
   void set_max_run_count(size_t count) { max_run_count_ = count; }
+  // Revokes the runs that are being pushed, except for that many of the oldest. Their updates hold
+  // space on the servers for which the oldest may be waiting.
+  void revoke_excess_pushes(base::TimePoint now);
 
   void tick(base::TimePoint now);
 

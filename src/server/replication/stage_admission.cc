@@ -37,9 +37,11 @@ StageCost compute_stage_cost(const Stage& stage, const table::TableSchema& schem
 std::shared_ptr<void> StageAdmission::try_admit_stage(StageCost cost) {
   recent_cost_ = {std::max(recent_cost_.payload_bytes, cost.payload_bytes),
                   std::max(recent_cost_.growth_bytes, cost.growth_bytes)};
-  // The last measurement of the memory may lack the payloads.
-  if (!memory_.can_allocate(reserved_->payload_bytes + cost.payload_bytes +
-                            get_row_memory_bytes(reserved_->growth_bytes + cost.growth_bytes))) {
+  // The last measurement of the memory may lack the payloads, unless they are older than it.
+  const bool are_payloads_measured = get_wait_duration() >= 2 * rpc::kHeartbeatInterval;
+  if (!memory_.can_allocate(
+          (are_payloads_measured ? 0 : reserved_->payload_bytes + cost.payload_bytes) +
+          get_row_memory_bytes(reserved_->growth_bytes + cost.growth_bytes))) {
     return start_wait(kMemoryResource);
   }
   if (!disk_.try_start_wal_write(get_wal_bytes(cost), add_padding(cost.growth_bytes)))

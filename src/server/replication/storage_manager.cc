@@ -22,7 +22,8 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
       wal_(context, job_directory, replicas.get_log().get_state().get_spec().job_id()),
       checkpoints_(context.get_file_system(), job_directory,
                    replicas.get_log().get_state().get_spec().job_id()),
-      start_time_(context.now()) {}
+      start_time_(context.now()),
+      sufficient_memory_time_(start_time_) {}
 
 void StorageManager::start_recovery() {
   // The buffers of the recovery would fragment the heap between the rows.
@@ -153,6 +154,8 @@ void StorageManager::run_maintenance(uint32_t disk_server_count) {
   disk_server_count_ = disk_server_count;
   measure_capacity();
   replicas_.get_memory().measure_free_memory(admission_.estimate_attempt_bytes());
+  if (!is_memory_exhausted()) sufficient_memory_time_ = context_.now();
+  has_lacked_memory_ |= has_lasting_memory_shortage();
   release_wal_segments();
   start_operations();
 }
@@ -203,8 +206,9 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
   const MemoryBudget& memory = replicas_.get_memory();
   if (!free_disk_bytes_ || !memory.has_measurement()) return;
   pb::ServerResources& resources = *report.mutable_resources() = replicas_.measure_replica_size();
-  resources.set_memory_capacity_bytes(base::subtract_saturating(
-      memory.compute_capacity_bytes(report.staged_bytes()), admission_.estimate_attempt_bytes()));
+  resources.set_memory_capacity_bytes(
+      base::subtract_saturating(memory.compute_capacity_bytes(report.staged_bytes()),
+                                has_lacked_memory_ ? admission_.estimate_attempt_bytes() : 0));
   resources.set_disk_capacity_bytes(limits_.max_row_bytes);
   resources.set_free_memory_bytes(memory.get_free_bytes());
   resources.set_free_disk_bytes(*free_disk_bytes_);
@@ -214,15 +218,25 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
   if (!awaited_resource.empty()) resources.set_scarce_resource(std::string(awaited_resource));
   if (row_bytes_ > limits_.max_row_bytes || is_disk_exhausted())
     resources.set_exhausted_resource(std::string(kDiskResource));
-  if (memory.is_exhausted() || (awaited_resource == kMemoryResource &&
-                                admission_.get_wait_duration() >= rpc::kNodeTimeout)) {
-    resources.set_exhausted_resource(std::string(kMemoryResource));
+  if (is_memory_exhausted()) resources.set_exhausted_resource(std::string(kMemoryResource));
+  if (has_lasting_memory_shortage()) {
     // Has the coordinator move replicas away.
     resources.set_memory_capacity_bytes(
         std::min(resources.memory_capacity_bytes(), report.table_bytes()));
   }
   if (is_disk_exhausted() && context_.now() - sufficient_space_time_ >= rpc::kReplyTimeout)
     report_full_disk(report);
+}
+
+bool StorageManager::is_memory_exhausted() const {
+  return replicas_.get_memory().is_exhausted() ||
+         (admission_.get_awaited_resource() == kMemoryResource &&
+          admission_.get_wait_duration() >= rpc::kNodeTimeout);
+}
+
+// Until then, fewer attempts may end the shortage. A move would enlarge the other servers' stages.
+bool StorageManager::has_lasting_memory_shortage() const {
+  return context_.now() - sufficient_memory_time_ >= rpc::kReplyTimeout;
 }
 
 bool StorageManager::is_stage_waiting_for_disk() const {

@@ -73,6 +73,8 @@ class StorageManager {
   // stopped server that the map still lists as synced.
   bool has_verified_replicas(protocol::ShardId shard) const;
   bool is_disk_exhausted() const { return is_recovered() && disk_budget_.is_exhausted(); }
+  bool is_memory_exhausted() const;
+  bool has_lasting_memory_shortage() const;
   bool is_stage_waiting_for_disk() const;
   void report_full_disk(pb::ServerReport& report) const;
   void measure_capacity();
@@ -121,6 +123,9 @@ class StorageManager {
   bool has_found_foreign_files_ = false;  // Those, or checkpoints of such shards.
   std::map<protocol::ShardId, base::TimePoint> checkpoint_times_;
   const base::TimePoint start_time_;
+  base::TimePoint sufficient_memory_time_;
+  // After a lasting shortage the capacity excludes an attempt, so that moved replicas stay away.
+  bool has_lacked_memory_ = false;
   std::vector<RecordWriter> idle_writers_;
   std::map<protocol::ShardId, CheckpointWrite> checkpoint_writes_;
 

@@ -6,7 +6,7 @@ import numpy
 import pytest
 
 import spotps
-from harness import SPOTPS_BINARY
+from harness import SPOTPS_BINARY, wait_until
 from server_group import MEBIBYTE, ServerGroup
 
 PARTITION_COUNT = 8
@@ -96,3 +96,61 @@ def test_first_updates_of_many_workers_leave_the_servers_running(start_process, 
     group.start_servers("abc", limits=[f"--data={200 * MEBIBYTE}"])
     start_job(group, 4, 32, "--staleness=3")
     group.wait_for_status(lambda status: status["phase"] == "paused", "a pause")
+
+
+def start_rewriting_job(start_process, tmp_path, *, memory_mebibytes, worker_count, key_count,
+                        clock_count, statement="pass"):
+    """Each unit adds 1 to the same rows of dimension 64, after it has executed statement."""
+    group = ServerGroup(start_process, tmp_path)
+    group.start_servers("abc", limits=[f"--data={memory_mebibytes * MEBIBYTE}"])
+    group.job_arguments = [
+        "--model=custom", "--table=rows:float32:64:add", "--partitions", worker_count, "--clocks",
+        clock_count, "--staleness=3", "--servers=3", "--output", group.output_directory]
+    source = f"""
+import pathlib, time, numpy, spotps
+keys = numpy.arange({key_count}, dtype=numpy.uint64)
+with spotps.Worker() as worker:
+    for unit in worker.units():
+        unit.pull("rows", keys)
+        {statement}
+        unit.update("rows", keys, numpy.ones((len(keys), 64), numpy.float32))
+        unit.push()
+"""
+    for _ in range(worker_count):
+        group.start_process([sys.executable, "-c", source], {"SPOTPS_COORDINATORS": group.address})
+    group.start_submitter()
+    return group
+
+
+def wait_for_end(group):
+    return group.wait_for_status(lambda status: status["phase"] in ("paused", "exported"),
+                                 "a pause or the export")
+
+
+def test_updates_that_fit_only_one_at_a_time_pause_no_job(start_process, tmp_path):
+    group = start_rewriting_job(start_process, tmp_path, memory_mebibytes=470, worker_count=2,
+                                key_count=250_000, clock_count=4)
+    assert wait_for_end(group)["phase"] == "exported"
+    group.submitter.wait_for_success()
+    rows = spotps.load_model(group.output_directory / "model")["rows"]
+    assert (rows.lookup(numpy.arange(250_000, dtype=numpy.uint64)) == 8).all()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/very-large-updates-abort-servers.md")
+def test_very_large_first_updates_leave_the_servers_running(start_process, tmp_path):
+    wait_for_end(start_rewriting_job(start_process, tmp_path, memory_mebibytes=450, worker_count=4,
+                                     key_count=600_000, clock_count=1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/small-servers-limit-computing-attempts.md")
+def test_small_servers_let_all_workers_compute_at_once(start_process, tmp_path):
+    statement = (f"unit.clock and (pathlib.Path('{tmp_path}', "
+                 "f'computing-{unit.clock}-{unit.partition}').touch(), time.sleep(60))")
+    group = start_rewriting_job(start_process, tmp_path, memory_mebibytes=400, worker_count=16,
+                                key_count=40_000, clock_count=4, statement=statement)
+    wait_until(lambda: list(tmp_path.glob("computing-*")), "a unit of clock 1")
+    wait_until(lambda: len(list(tmp_path.glob("computing-*"))) >= 16, "16 computing units",
+               timeout_seconds=10)
+    group.check_servers_run()
