@@ -144,3 +144,4 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of the value ranges, weight limits and gate of 0.5.0](review-of-models-0.5.0.md)
 - [Review of the clients and of `dcn` for 0.5.0](review-of-clients-0.5.0.md)
 - [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
+- [Review of the servers' admission and narrow rows for 0.5.0](review-of-servers-0.5.0.md)
