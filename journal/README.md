@@ -50,6 +50,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Placement by measured capacity](degraded-servers.md)
 - [Admission instead of eviction](admission.md)
 - [Narrow rows](narrow-rows.md)
+- [The cost of a window's step](window-step.md)
 
 ## Workers and the network
 
@@ -88,7 +89,6 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The quality gate](quality-gate.md)
 - [A blind check of the default model quality](blind-quality-check.md)
 - [Deep models under delay](dense-optimizer.md)
-- [The cost of a window's step](window-step.md)
 - [Validation and module state in custom jobs](custom-jobs.md)
 - [The model's contract](model-contract.md)
 - [Model files are the snapshot's bytes](model-files.md)
