@@ -3,12 +3,12 @@
 #include <nghttp2/nghttp2.h>
 
 #include <array>
-#include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl.hpp>
 #include <asio/write.hpp>
 #include <optional>
 
+#include "etcd/blocking_socket.h"
 #include "net/address.h"
 #include "net/name_lookup.h"
 #include "net/source_address.h"
@@ -16,8 +16,6 @@
 
 namespace spotps::etcd {
 namespace {
-
-using asio::ip::tcp;
 
 // A gRPC message is a compression flag, a big-endian 32-bit length and the serialized message.
 constexpr size_t kMessagePrefixBytes = 5;
@@ -96,26 +94,20 @@ nghttp2_session* create_session(Call& call) {
 class Http2Channel final : public GrpcChannel {
  public:
   Http2Channel(std::string address, std::stop_token stop_token)
-      : address_(std::move(address)), stop_token_(std::move(stop_token)) {}
+      : address_(std::move(address)), socket_(std::move(stop_token)) {}
   ~Http2Channel() override { nghttp2_session_del(session_); }
 
   Status open_socket(const net::Address& address, base::Duration timeout) {
     ASSIGN_OR_RETURN(const auto source_address, net::read_source_address());
-    asio::error_code error;
     ASSIGN_OR_RETURN(
         const net::HostAddresses hosts,
         net::resolve_host(address.host, std::max<base::Duration>(timeout, net::kConnectTimeout)));
     Status status;
     for (const asio::ip::address& host : hosts) {
-      const tcp::endpoint endpoint(host, address.port);
       net::ConnectionAttempt attempt(host);
-      socket_.close(error);
-      socket_.open(endpoint.protocol(), error);
-      if (!error) socket_.set_option(tcp::no_delay(true), error);
-      if (!error && source_address) socket_.bind({*source_address, 0}, error);
-      status = error ? convert_error(error) : run_operation(timeout, [&](auto handler) {
-                                                socket_.async_connect(endpoint, handler);
-                                              }).status();
+      status = run_operation(timeout, [&](asio::error_code& error) {
+        error = socket_.connect({host, address.port}, source_address);
+      });
       if (!status.ok()) continue;
       attempt.mark_connected();
       break;
@@ -137,10 +129,9 @@ class Http2Channel final : public GrpcChannel {
       asio::ip::make_address(*expected_host, address_error);
       if (address_error) SSL_set_tlsext_host_name(session, expected_host->c_str());
     }
-    const auto start_handshake = [&](auto handler) {
-      tls_stream_->async_handshake(asio::ssl::stream_base::client, handler);
-    };
-    return run_operation(timeout, start_handshake).status();
+    return run_operation(timeout, [&](asio::error_code& error) {
+      tls_stream_->handshake(asio::ssl::stream_base::client, error);
+    });
   }
 
   Status call(const std::string& method, const google::protobuf::MessageLite& request,
@@ -163,36 +154,22 @@ class Http2Channel final : public GrpcChannel {
   }
 
  private:
-  Status convert_error(asio::error_code error) const {
-    if (!error) return {};
-    return make_error(ErrorCode::kUnavailable, "{}: {}", address_, error.message());
-  }
-
   Status convert_http2_result(ssize_t result) const {
     if (result >= 0) return {};
     return make_error(ErrorCode::kUnavailable, "{}: {}", address_,
                       nghttp2_strerror(static_cast<int>(result)));
   }
 
-  // start_operation passes its argument to one asynchronous operation. Returns its byte count.
-  Result<size_t> run_operation(base::Duration timeout, const auto& start_operation) {
-    std::optional<Result<size_t>> result;
-    start_operation([&](asio::error_code error, size_t byte_count = 0) {
-      result = error ? Result<size_t>(convert_error(error)) : byte_count;
-    });
-    io_context_.restart();
-    {
-      const std::stop_callback stop_callback(stop_token_, [this] { io_context_.stop(); });
-      io_context_.run_for(timeout);
+  Status run_operation(base::Duration timeout, const auto& operation) {
+    socket_.set_timeout(timeout);
+    asio::error_code error;
+    operation(error);
+    if (!error) return {};
+    if (error == asio::error::operation_aborted) {
+      return make_error(ErrorCode::kDeadlineExceeded, "{}: no reply within {:.2f} s", address_,
+                        base::to_seconds(timeout));
     }
-    io_context_.restart();
-    if (!result) io_context_.poll();  // This process may have been paused while the reply arrived.
-    if (result) return *result;
-    asio::error_code ignored_error;
-    socket_.close(ignored_error);
-    io_context_.run();
-    return make_error(ErrorCode::kDeadlineExceeded, "{}: no reply within {:.2f} s", address_,
-                      base::to_seconds(timeout));
+    return make_error(ErrorCode::kUnavailable, "{}: {}", address_, error.message());
   }
 
   Status send_frames(base::Duration timeout) {
@@ -203,19 +180,18 @@ class Http2Channel final : public GrpcChannel {
       output_.append(reinterpret_cast<const char*>(bytes), count);
     }
     if (output_.empty()) return {};
-    const auto start_write = [&](auto handler) {
-      if (tls_stream_) return asio::async_write(*tls_stream_, asio::buffer(output_), handler);
-      asio::async_write(socket_, asio::buffer(output_), handler);
-    };
-    return run_operation(timeout, start_write).status();
+    return run_operation(timeout, [&](asio::error_code& error) {
+      return tls_stream_ ? asio::write(*tls_stream_, asio::buffer(output_), error)
+                         : asio::write(socket_, asio::buffer(output_), error);
+    });
   }
 
   Status receive_frames(base::Duration timeout) {
-    const auto start_read = [&](auto handler) {
-      if (tls_stream_) return tls_stream_->async_read_some(asio::buffer(input_), handler);
-      socket_.async_read_some(asio::buffer(input_), handler);
-    };
-    ASSIGN_OR_RETURN(const size_t count, run_operation(timeout, start_read));
+    size_t count = 0;
+    RETURN_IF_ERROR(run_operation(timeout, [&](asio::error_code& error) {
+      count = tls_stream_ ? tls_stream_->read_some(asio::buffer(input_), error)
+                          : socket_.read_some(asio::buffer(input_), error);
+    }));
     return convert_http2_result(nghttp2_session_mem_recv(session_, input_.data(), count));
   }
 
@@ -234,11 +210,9 @@ class Http2Channel final : public GrpcChannel {
   }
 
   std::string address_;
-  std::stop_token stop_token_;
-  asio::io_context io_context_{1};
-  tcp::socket socket_{io_context_};
+  BlockingSocket socket_;
   std::shared_ptr<asio::ssl::context> tls_context_;
-  std::optional<asio::ssl::stream<tcp::socket&>> tls_stream_;
+  std::optional<asio::ssl::stream<BlockingSocket&>> tls_stream_;
   Call call_;
   nghttp2_session* session_ = create_session(call_);
   std::string output_;
