@@ -139,6 +139,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Contradictions between the documents of 0.3.0](contradictions.md)
 - [Trying the product from its documents alone](new-user-trial.md)
 - [The bugs of 0.3.0, and their fixes in 0.4.0](correctness-of-0.4.0.md)
+- [The time of CI](ci-time.md)
 - [A check of lost coordinator disks and of the status](coordinator-disk-check.md)
 - [Review of the input of 0.5.0](review-of-input-0.5.0.md)
 - [Review of the value ranges, weight limits and gate of 0.5.0](review-of-models-0.5.0.md)

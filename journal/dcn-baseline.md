@@ -85,7 +85,7 @@ On linear labels `dcn` stays above `lr`: by 3% at 10,000 rows, 1.2% at 100,000, 
 
 **Runs vary.** One command, on 2M rows of `generate --pairwise --higher-order` with 2 workers, gave 0.4836 and then 0.4689: 3% apart. So single runs on such labels rank settings only roughly.
 
-No job above 4M rows has run, so the schedules with more than 250 rounds or several windows in a round are planned but hardly tested.
+No job above 20M rows has run, so the schedules with more than 250 rounds or several windows in a round are planned but hardly tested.
 
 ## Speed
 
@@ -115,3 +115,13 @@ A block of 64 x 209 takes 310 us instead of 611, or 376 with 8 lanes. Every sum 
 
 **Serving.** `predictor_speed` scores 100 raw Criteo rows on one core in 1.6 to 2.3 ms, with a p99 of 3.1 to 4.2 ms in three rounds of 600 calls. With AVX2 it takes 2.4 ms, and a p99 of 3.3 to 3.8 ms;
 one earlier round, at a higher load, had 5.6 ms. From Python, the p99 was 4.0 ms.
+
+**On an idle machine without fast bfloat16, nothing has been gained yet.** On 32 AMD EPYC cores, where the workers chose float32, 20M `pairwise,higher_order` rows
+with 6 workers took these figures in three alternating runs:
+
+| | Examples/s | CPU s | Held-out log-loss |
+|---|---|---|---|
+| The baseline | 247,000 (245,000-249,000) | 2,090 (2,080-2,110) | 0.4274-0.4276 |
+| Commit `da696094`, before [the faster window step](window-step.md) | 247,000 (247,000-253,000) | 2,100 (2,040-2,110) | 0.4276-0.4285 |
+
+That is 105 us of CPU time for each example, with the workers computing for 80% of their time. At this cost, 800 such cores would train 7.6M examples/s.

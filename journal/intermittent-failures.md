@@ -28,3 +28,11 @@ asynchronous. They now wait until every thread has stopped.
 - `test_case_3_next_coordinator_acknowledges_a_durable_commit` needs a pause to fall between a commit
   and its reply, and tries 10 times. In 24 runs 24 of 33 tries did, so about 2 runs in a million fail.
 - The PyTorch example exceeded the 120 s timeout with five tests on 2 cores. Alone on them it takes 25 s.
+
+## Descriptors of a coordinator after twenty jobs
+
+`test_twenty_jobs_with_one_machine_down` failed once in three runs of all tests: a coordinator went from 23 to 31 file descriptors, and the test allows 7 more.
+The logs showed a stall of etcd of 0.8 s just before. The test expects the pool of connections to etcd to vary by a few, but a listing of the descriptors showed that
+each connection took four: its socket, and the epoll, event and timer descriptors of its own `io_context`. Two more connections thus explain the failure, although it was not reproduced.
+
+A limit on idle connections would have made concurrent requests reconnect. Instead `BlockingSocket` waits with `poll`, and a connection takes one descriptor. A coordinator now has 21 instead of 27. The test is unchanged.

@@ -1,0 +1,35 @@
+# The time of CI
+
+`.ci/run` took 35 minutes for 0.4.0, in six serial stages. The target is 20 minutes, with every check kept.
+
+## Measurements
+
+One run without a compiler cache, at commit `d8eab496`, on a virtual Xeon of 32 cores. Other tests shared the cores for about 100 s of it.
+
+| Stage | Start, s | Time, s | Priority |
+|---|---|---|---|
+| `build-tests` | 2 | 158 | |
+| `test` | 160 | 460 | |
+| `build-sanitized`, `build-threads`, `wheel` | 160 | 317, 37, 131 | Idle |
+| `test-etcd`, `test-wheel`, `test-threads` | 620 | 82, 12, 8 | |
+| `lint` | 646 | 721 | Idle |
+| `test-sanitized` | 722 | 603 | |
+| Total | | 1,367 | |
+
+**That is 23 minutes, and misses the target.** The cores were busy for about nine tenths of the time, so only less work can gain much more.
+
+## Options
+
+| Change | Result |
+|---|---|
+| More cluster tests at once | They mostly wait. The 1,676 tests of 0.4.0 sum to 7,480 s, and 24 at once passed in 378 s beside several builds. Chosen: 16 instead of 8, which leaves slack for their timeouts. |
+| The other builds and the lint beside the tests | Chosen, with `SCHED_IDLE`, so that they take only what the tests leave. Fixed sets of cores were not tried. The sanitized tests have timeouts, so they keep the normal priority. |
+| Shards for the slow unit tests | Chosen. `submit_test` alone took over 10 minutes of CPU time with the sanitizers. |
+| The wheel first, and clang-format in parallel | Made after that run, in which two thirds of the cores were idle for a minute around the wheel's end. |
+| Deleting the files of passed tests | Chosen. All tests left 14 GB. |
+| `-O1` or Clang for the build | No gain worth a second configuration: two files took 6.6 and 9.7 s with `-O1`, 7.5 and 10.0 s with Clang, and 9.5 and 12.3 s now. |
+| Shorter allocation stacks, or a smaller quarantine, in AddressSanitizer | No gain: 96% of a scheduler test's time is in its own unoptimized code. |
+| Optimizing the sanitized build | Not tried. It is the largest remaining cost, but an optimizer can remove the accesses that it checks. |
+| A compiler cache; a nightly tier; lint of changed files only | Not used. The first gains nothing on a new machine, and the others drop checks from a run. |
+
+We had guessed that the cluster tests were the limit. With their waiting overlapped, it is the simulated fleets of `scheduler_test` and `degraded_machine_test` under the sanitizers.
