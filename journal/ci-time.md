@@ -4,19 +4,19 @@
 
 ## Measurements
 
-One run without a compiler cache, at commit `d8eab496`, on a virtual Xeon of 32 cores. Other tests shared the cores for about 100 s of it.
+One run without a compiler cache, at commit `d30b6fb6`, on a virtual Xeon of 32 cores. One sanitized test program of it failed at its start; it takes about 15 s.
 
 | Stage | Start, s | Time, s | Priority |
 |---|---|---|---|
-| `build-tests` | 2 | 158 | |
-| `test` | 160 | 460 | |
-| `build-sanitized`, `build-threads`, `wheel` | 160 | 317, 37, 131 | Idle |
-| `test-etcd`, `test-wheel`, `test-threads` | 620 | 82, 12, 8 | |
-| `lint` | 646 | 721 | Idle |
-| `test-sanitized` | 722 | 603 | |
-| Total | | 1,367 | |
+| `build-tests` | 1 | 144 | |
+| `test` | 145 | 457 | |
+| `wheel`, `build-threads`, `build-sanitized` | 145 | 250, 40, 175 | Idle |
+| `test-etcd`, `test-wheel`, `test-threads` | 602 | 85, 11, 7 | |
+| `lint` | 610 | 583 | Idle |
+| `test-sanitized` | 705 | 479 | |
+| Total | | 1,193 | |
 
-**That is 23 minutes, and misses the target.** The cores were busy for about nine tenths of the time, so only less work can gain much more.
+That is 20 minutes, without a margin. An earlier run took 1,367 s, with other tests on the same cores for about 100 s. The cores were then busy for about nine tenths of the time, so only less work can gain much more.
 
 ## Options
 
@@ -25,7 +25,7 @@ One run without a compiler cache, at commit `d8eab496`, on a virtual Xeon of 32 
 | More cluster tests at once | They mostly wait. The 1,676 tests of 0.4.0 sum to 7,480 s, and 24 at once passed in 378 s beside several builds. Chosen: 16 instead of 8, which leaves slack for their timeouts. |
 | The other builds and the lint beside the tests | Chosen, with `SCHED_IDLE`, so that they take only what the tests leave. Fixed sets of cores were not tried. The sanitized tests have timeouts, so they keep the normal priority. |
 | Shards for the slow unit tests | Chosen. `submit_test` alone took over 10 minutes of CPU time with the sanitizers. |
-| The wheel first, and clang-format in parallel | Made after that run, in which two thirds of the cores were idle for a minute around the wheel's end. |
+| The wheel first, and clang-format in parallel | Chosen. In the earlier run, two thirds of the cores were idle for a minute around the wheel's end. |
 | Deleting the files of passed tests | Chosen. All tests left 14 GB. |
 | `-O1` or Clang for the build | No gain worth a second configuration: two files took 6.6 and 9.7 s with `-O1`, 7.5 and 10.0 s with Clang, and 9.5 and 12.3 s now. |
 | Shorter allocation stacks, or a smaller quarantine, in AddressSanitizer | No gain: 96% of a scheduler test's time is in its own unoptimized code. |

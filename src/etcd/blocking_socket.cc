@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <algorithm>
 #include <asio/io_context.hpp>
 #include <cerrno>
 

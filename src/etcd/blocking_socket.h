@@ -2,6 +2,9 @@
 
 #include <poll.h>
 
+// A standard header must precede Asio's, which otherwise select another allocator than they do in
+// the other translation units.
+#include <algorithm>
 #include <asio/ip/tcp.hpp>
 #include <optional>
 #include <stop_token>
