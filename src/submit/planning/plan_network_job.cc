@@ -29,6 +29,8 @@ Result<pb::Workload> plan_linear_job(JobOptions options, const std::string& scra
                                      pb::Workload workload, pb::JobSpec& spec) {
   options.learning_rate = options.damping = std::nullopt;
   options.admission_count = std::nullopt;
+  // Further epochs would only make its search longer.
+  if (options.epoch_count > 2U) options.epoch_count = 2;
   workload.mutable_model()->set_kind(pb::MODEL_LR);
   RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec));
   return workload;

@@ -1,0 +1,170 @@
+"""Measures what an example of a large `dcn` job costs its servers.
+
+The job has the schedule and the key distribution of the 3 billion rows of docs/benchmarks.md, with
+two replicas, fdatasync and TLS. It is stopped after --rows. Its input repeats after so many rows
+that an example brings as many new keys, on average, as one of the whole job; the tables are smaller.
+
+The part `sparse` has a network of a few weights, so its workers are fast and all traffic is that
+of the embeddings. The part `total` has the default network, and `dense` is their difference.
+Other arguments are passed to `train`.
+"""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from benchmarks.common import SPOTPS_BINARY, make_parser, run_command
+from benchmarks.server_scaling import read_cpu_seconds
+
+JOB_ROW_COUNT = 3_000_000_000
+MAX_EPOCH_COUNT = 10_000
+NEW_KEYS_PER_EXAMPLE = 0.16
+# N rows have about KEY_COEFFICIENT * N ** KEY_EXPONENT distinct keys, for N from 1e5 to 1e7.
+KEY_COEFFICIENT = 68
+KEY_EXPONENT = 0.767
+PART_OPTIONS = {"sparse": ["--cross-layers=0", "--hidden-units=1"], "total": []}
+POLL_INTERVAL_SECONDS = 0.25
+COST_NAMES = ["network B", "disk B", "server us", "worker us"]
+
+
+@dataclass(frozen=True)
+class Sample:
+    monotonic_seconds: float
+    example_count: int
+    totals: np.ndarray[Any, Any]  # For each of COST_NAMES.
+    status: dict[str, Any]
+
+
+def count_socket_bytes(pids: list[int]) -> int:
+    """Returns the TCP payload that the processes have sent and received on their open sockets."""
+    lines = run_command("ss", "--tcp", "--info", "--processes", "--oneline").decode().splitlines()
+    return sum(int(count) for line in lines if any(f"pid={pid}," in line for pid in pids)
+               for count in re.findall(r"bytes_(?:acked|received):(\d+)", line))
+
+
+def count_written_bytes(pid: int) -> int:
+    counters = dict(line.split(": ") for line in Path(f"/proc/{pid}/io").read_text().splitlines())
+    return int(counters["write_bytes"])
+
+
+def take_sample(binary: Path, cluster: dict[str, Any]) -> Sample:
+    server_pids, worker_pids = ([entry["pid"] for entry in cluster["processes"]
+                                 if entry["role"] == role] for role in ["server", "worker"])
+    socket_bytes = count_socket_bytes(server_pids)
+    status = json.loads(run_command(binary, "status", "--json", "--coordinators",
+                                    cluster["coordinators"], "--credentials",
+                                    cluster["credentials"]))
+    totals = [socket_bytes, sum(map(count_written_bytes, server_pids)),
+              *(1e6 * sum(read_cpu_seconds(f"/proc/{pid}/stat") for pid in pids)
+                for pids in [server_pids, worker_pids])]
+    return Sample(time.monotonic(), status["totals"]["example_count"], np.array(totals), status)
+
+
+class TraceReader:
+    """Follows the workers' traces, which have a line for each event and unit."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._offsets: dict[Path, int] = {}
+        self._pull_times: dict[str, float] = {}
+        self.unit_count = 0
+        self.commits: dict[str, tuple[float, float]] = {}  # The times of pull and commit.
+
+    def read_new_events(self) -> None:
+        for path in self._directory.glob("*.tsv"):
+            with path.open() as trace_file:
+                trace_file.seek(self._offsets.get(path, 0))
+                lines = trace_file.read().split("\n")[:-1]
+            self._offsets[path] = self._offsets.get(path, 0) + sum(len(line) + 1 for line in lines)
+            for seconds, _, event, attempt_id, _, _ in (line.split("\t") for line in lines):
+                if event == "pull_started":
+                    self._pull_times.setdefault(attempt_id, float(seconds))
+                elif event == "committed":
+                    self.unit_count += 1
+                    self.commits[attempt_id] = (self._pull_times[attempt_id], float(seconds))
+
+
+def print_latencies(first: Sample, last: Sample, traces: TraceReader) -> None:
+    times = np.array([entry for entry in traces.commits.values()
+                      if first.monotonic_seconds < entry[1] <= last.monotonic_seconds])
+    median_ms, tail_ms = 1000 * np.percentile(times[:, 1] - times[:, 0], [50, 99])
+    example_count = last.example_count - first.example_count
+    key_count, table_bytes = (sum(server[name] for server in last.status["servers"])
+                              for name in ["row_count", "table_bytes"])
+    print(f"  {example_count / (last.monotonic_seconds - first.monotonic_seconds):.0f} examples/s, "
+          f"{example_count / len(times):.0f} rows in a push, "
+          f"{key_count / 2 / last.example_count:.2f} new keys for each example, "
+          f"{2 * table_bytes / key_count:.1f} B of memory for each key in both replicas")
+    print(f"  pull to commit: p50 {median_ms:.0f} ms, p99 {tail_ms:.0f} ms; longest commit gap "
+          f"{1000 * np.diff(np.sort(times[:, 1])).max():.0f} ms", flush=True)
+
+
+def measure_part(arguments: argparse.Namespace, train_arguments: list[str],
+                 directory: Path) -> np.ndarray[Any, Any]:
+    """Returns the costs of an example."""
+    distinct_row_count = (NEW_KEYS_PER_EXAMPLE * arguments.rows / KEY_COEFFICIENT) ** (
+        1 / KEY_EXPONENT)
+    unit_count = max(round(distinct_row_count / arguments.run_size), 1)
+    epoch_row_count = unit_count * arguments.run_size
+    command = [arguments.binary, "train", "--model=dcn", "--tls", "--order=time", "--dashboard=off",
+               f"--data=synthetic:rows={epoch_row_count},seed=1,click_rate=0.03,scale=36",
+               f"--epochs={min(JOB_ROW_COUNT // epoch_row_count, MAX_EPOCH_COUNT)}",
+               f"--unit-size={arguments.run_size}", f"--workers={arguments.workers}",
+               f"--servers={arguments.servers}", f"--output={directory}/out", *train_arguments]
+    traces = TraceReader(directory / "traces")
+    with (directory / "log").open("w") as log_file, subprocess.Popen(
+            command, stdout=log_file, stderr=log_file,
+            env={**os.environ, "SPOTPS_TRACE_DIRECTORY": str(directory / "traces")}) as process:
+
+        def sample_after_rows(row_count: int) -> Sample:
+            while traces.unit_count * arguments.run_size < row_count:
+                if process.poll() is not None:
+                    sys.exit((directory / "log").read_text()[-4000:])
+                time.sleep(POLL_INTERVAL_SECONDS)
+                traces.read_new_events()
+            return take_sample(arguments.binary,
+                               json.loads((directory / "out/cluster.json").read_text()))
+
+        try:
+            first = sample_after_rows(1)
+            last = sample_after_rows(int(arguments.rows))
+            traces.read_new_events()
+        finally:
+            process.terminate()
+    print_latencies(first, last, traces)
+    return (last.totals - first.totals) / (last.example_count - first.example_count)
+
+
+def main() -> None:
+    parser = make_parser(__doc__, "for the job's files", worker_count=4, server_count=3)
+    parser.add_argument("--binary", type=Path, default=SPOTPS_BINARY)
+    parser.add_argument("--parts", nargs="+", choices=PART_OPTIONS, default=list(PART_OPTIONS))
+    parser.add_argument("--rows", type=float, default=1e7)
+    parser.add_argument("--run-size", type=int, default=20_000, help="rows in a unit")
+    arguments, train_arguments = parser.parse_known_args()
+    arguments.directory.mkdir(parents=True, exist_ok=True)
+    costs = {}
+    for part in arguments.parts:
+        print(f"{part}:", flush=True)
+        with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as directory:
+            costs[part] = measure_part(arguments, PART_OPTIONS[part] + train_arguments,
+                                       Path(directory))
+    if len(costs) == len(PART_OPTIONS):
+        costs["dense"] = costs["total"] - costs["sparse"]
+    print("example", *(f"{name:>10}" for name in COST_NAMES))
+    for part, values in costs.items():
+        print(f"{part:7}", *(f"{value:10.2f}" for value in values))
+
+
+if __name__ == "__main__":
+    main()
