@@ -53,6 +53,9 @@ struct UnitMetrics {
 struct TableKeys {
   TableId table = 0;
   std::span<const uint64_t> keys;
+  // If not 0, values travel as in Unit::update_quantized, rounded to nearest. A validation unit
+  // ignores it.
+  uint32_t bit_count = 0;
 };
 
 // A pull in progress. Not thread-safe.
@@ -161,6 +164,12 @@ class Unit {
   // Requires that those keys are distinct, and that this is the unit's only update of the table.
   Status update_pulled(const PendingPull& pull, std::span<const float> values);
   Status update_pulled(const PendingPull& pull, std::span<const int64_t> values);
+
+  // Like update for distinct keys of a table with muon or adam, but sends bit_count bits, from 2 to
+  // 8, for each value. 64 consecutive values share a scale that covers the largest of them. Values
+  // are rounded at random without bias, and zero stays zero.
+  Status update_quantized(TableId table, std::span<const uint64_t> keys,
+                          std::span<const float> values, uint32_t bit_count);
 
   // Buffers whole stored rows, of stored_row_bytes each, that replace the rows of keys. For
   // loaders.

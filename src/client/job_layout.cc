@@ -1,6 +1,8 @@
 #include "client/job_layout.h"
 
+#include "protocol/quantized_rows.h"
 #include "protocol/table_spec.h"
+#include "protocol/window_state.h"
 
 namespace spotps::client {
 namespace {
@@ -42,6 +44,19 @@ Status JobLayout::check_table(TableId table) const {
   if (table < rows.size()) return {};
   return make_error(ErrorCode::kInvalidArgument, "table is {}; expected an index below {}", table,
                     rows.size());
+}
+
+Status JobLayout::check_quantization(TableId table, uint32_t bit_count) const {
+  RETURN_IF_ERROR(check_table(table));
+  const TableInfo& table_info = info.tables[table];
+  if (protocol::is_quantized_bit_count(bit_count) &&
+      protocol::is_windowed(*protocol::parse_optimizer_name(table_info.optimizer))) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "bit_count is {} for table \"{}\" with optimizer {}; expected 2 to 8, and a "
+                    "windowed optimizer such as muon or adam",
+                    bit_count, table_info.name, table_info.optimizer);
 }
 
 Status JobLayout::check_values(TableId table, ValueType value_type, size_t key_count,

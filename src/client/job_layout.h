@@ -21,6 +21,10 @@ struct JobLayout {
   Status check_values(TableId table, ValueType value_type, size_t key_count, size_t value_count,
                       bool is_update) const;
 
+  // Returns kInvalidArgument unless the rows of table can travel with bit_count bits for each
+  // value.
+  Status check_quantization(TableId table, uint32_t bit_count) const;
+
   JobInfo info;
   uint32_t shard_count = 0;
   std::vector<protocol::RowLayout> rows;  // For each table.

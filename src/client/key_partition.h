@@ -18,7 +18,8 @@ class KeyPartition {
   // Requires fewer than 2^32 keys. pull_bytes is that of the table's layout.
   KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count,
                size_t pull_bytes, Duplicates duplicates = Duplicates::kKeepAll,
-               protocol::Operation read_operation = protocol::Operation::kRead);
+               protocol::Operation read_operation = protocol::Operation::kRead,
+               uint8_t bit_count = 0);
 
   const KeySlices& get_slices() const { return slices_; }
   uint32_t get_table() const { return slices_.get_table(); }

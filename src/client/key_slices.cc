@@ -33,7 +33,8 @@ KeySlices::KeySlices(uint32_t table, std::span<const KeyList> lists,
       const uint32_t count = lists[index].shard_key_counts[shard];
       headers.push_back(
           {table, count, 0, read_formats[index].operation, read_formats[index].precision,
-           protocol::count_extra_bits({lists[index].hashes.data() + offsets[index], count})});
+           protocol::count_extra_bits({lists[index].hashes.data() + offsets[index], count}),
+           read_formats[index].bit_count});
       offsets[index] += count;
       key_count_ += count;
     }
@@ -91,6 +92,7 @@ std::vector<base::Buffer> KeySlices::encode_writes(std::span<const BlockFormat> 
       header.operation = format.operation;
       header.row_bytes = format.row_bytes;
       header.precision = format.precision;
+      header.bit_count = format.bit_count;
     }
   }
   const base::Buffer storage(protocol::compute_slice_size(headers) +

@@ -28,6 +28,7 @@ struct BlockFormat {
   protocol::Operation operation = protocol::Operation::kRead;
   size_t row_bytes = 0;  // Of the reply, in a read.
   protocol::Precision precision = protocol::Precision::kFloat32;
+  uint8_t bit_count = 0;
 };
 
 // The rows of consecutive keys of a list, in a reply or in a slice.

@@ -1,12 +1,15 @@
 #include "client/pull_plan.h"
 
 #include "client/row_copy.h"
+#include "protocol/quantized_rows.h"
 
 namespace spotps::client {
 
 Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
-                                  std::span<const uint64_t> keys, protocol::Operation operation) {
+                                  std::span<const uint64_t> keys, protocol::Operation operation,
+                                  uint32_t bit_count) {
   RETURN_IF_ERROR(layout.check_table(table));
+  if (bit_count != 0) RETURN_IF_ERROR(layout.check_quantization(table, bit_count));
   const size_t max_key_count =
       kMaxRequestBytes / (sizeof(uint64_t) + layout.rows[table].pull_bytes);
   if (keys.size() > max_key_count) {
@@ -14,14 +17,19 @@ Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
                       "a pull of table \"{}\" has {} keys; expected at most {}",
                       layout.info.tables[table].name, keys.size(), max_key_count);
   }
-  return PullPlan(layout, table, keys, operation);
+  return PullPlan(layout, table, keys, operation,
+                  protocol::is_quantized(operation) ? bit_count : 0);
 }
 
 PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys,
-                   protocol::Operation operation)
+                   protocol::Operation operation, uint32_t bit_count)
     : layout_(&layout),
-      partition_(table, keys, layout.shard_count, layout.rows[table].pull_bytes,
-                 KeyPartition::Duplicates::kKeepAll, operation) {}
+      bit_count_(bit_count),
+      partition_(table, keys, layout.shard_count,
+                 bit_count == 0
+                     ? layout.rows[table].pull_bytes
+                     : protocol::get_quantized_row_bytes(layout.rows[table].dimension, bit_count),
+                 KeyPartition::Duplicates::kKeepAll, operation, bit_count) {}
 
 template <typename Value>
 Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> values,
@@ -30,12 +38,25 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
   RETURN_IF_ERROR(layout_->check_values(table, kValueTypeOf<Value>, partition_.get_key_count(),
                                         values.size(), /*is_update=*/false));
   const protocol::RowLayout& row = layout_->rows[table];
-  RowCopier copier(row.pull_bytes, /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value));
-  partition_.get_slices().decode_replies(
-      std::span(pulled.values).subspan(first_read_index), [&](RowRange<const std::byte> range) {
-        copier.scatter_rows(range.rows, partition_.get_indexes(range),
-                            std::as_writable_bytes(values).data());
+  const auto replies = std::span(pulled.values).subspan(first_read_index);
+  if constexpr (std::is_same_v<Value, float>) {
+    if (bit_count_ != 0) {
+      const size_t row_bytes = protocol::get_quantized_row_bytes(row.dimension, bit_count_);
+      partition_.get_slices().decode_replies(replies, [&](RowRange<const std::byte> range) {
+        for (const size_t index : partition_.get_indexes(range)) {
+          protocol::decode_quantized_row(range.rows, bit_count_,
+                                         values.subspan(index * row.dimension, row.dimension));
+          range.rows += row_bytes;
+        }
       });
+      return {};
+    }
+  }
+  RowCopier copier(row.pull_bytes, /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value));
+  partition_.get_slices().decode_replies(replies, [&](RowRange<const std::byte> range) {
+    copier.scatter_rows(range.rows, partition_.get_indexes(range),
+                        std::as_writable_bytes(values).data());
+  });
   return {};
 }
 

@@ -11,10 +11,11 @@ namespace spotps::client {
 // Encodes the requests of one pull and decodes its answer. The layout must outlive it.
 class PullPlan {
  public:
-  // operation is kRead or kReadExported.
+  // operation is kRead, kReadExported, or kReadQuantized with a bit_count.
   static Result<PullPlan> create(const JobLayout& layout, TableId table,
                                  std::span<const uint64_t> keys,
-                                 protocol::Operation operation = protocol::Operation::kRead);
+                                 protocol::Operation operation = protocol::Operation::kRead,
+                                 uint32_t bit_count = 0);
 
   // Returns a read for each shard that has some of the keys.
   std::vector<ShardRead> encode_reads() const { return partition_.get_slices().get_reads(); }
@@ -29,9 +30,10 @@ class PullPlan {
 
  private:
   PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys,
-           protocol::Operation operation);
+           protocol::Operation operation, uint32_t bit_count);
 
   const JobLayout* layout_;
+  uint32_t bit_count_;  // 0 unless the rows are quantized.
   KeyPartition partition_;
 };
 

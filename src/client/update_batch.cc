@@ -9,6 +9,7 @@
 #include "client/duplicate_keys.h"
 #include "client/row_copy.h"
 #include "net/transport.h"
+#include "protocol/quantized_rows.h"
 
 namespace spotps::client {
 namespace {
@@ -22,7 +23,8 @@ constexpr size_t kMinAssignedBytesPerShard = 4096;
 // The order in which a unit's writes take effect.
 constexpr std::array kWriteOrder = {
     protocol::Operation::kAssignIfAbsent, protocol::Operation::kAssign,
-    protocol::Operation::kAssignValues, protocol::Operation::kRenew, protocol::Operation::kUpdate};
+    protocol::Operation::kAssignValues,   protocol::Operation::kRenew,
+    protocol::Operation::kUpdate,         protocol::Operation::kUpdateQuantized};
 
 constexpr int32_t kMaxFloat32Bits = 0x7f7fffff;
 constexpr int32_t kMaxBfloat16Bits = 0x7f7f7fff;  // A larger float32 rounds to infinity.
@@ -35,9 +37,9 @@ SPOTPS_VECTORIZED bool are_magnitudes_within(std::span<const float> values, int3
   return margins >= 0;
 }
 
-Status check_finite(const JobLayout& layout, TableId table, std::span<const float> values) {
+Status check_magnitudes(const JobLayout& layout, TableId table, std::span<const float> values,
+                        int32_t limit) {
   const protocol::RowLayout& row = layout.rows[table];
-  const int32_t limit = row.wire_value_bytes == sizeof(float) ? kMaxFloat32Bits : kMaxBfloat16Bits;
   if (are_magnitudes_within(values, limit)) return {};
   const size_t index =
       std::ranges::find_if(values, [&](float value) { return get_magnitude_bits(value) > limit; }) -
@@ -47,6 +49,11 @@ Status check_finite(const JobLayout& layout, TableId table, std::span<const floa
       "the update of table \"{}\" is {} at row {}, column {}; expected a finite value",
       layout.info.tables[table].name, values[index], index / row.push_dimension,
       index % row.push_dimension);
+}
+
+Status check_finite(const JobLayout& layout, TableId table, std::span<const float> values) {
+  const bool is_float32 = layout.rows[table].wire_value_bytes == sizeof(float);
+  return check_magnitudes(layout, table, values, is_float32 ? kMaxFloat32Bits : kMaxBfloat16Bits);
 }
 
 Status check_finite(const JobLayout&, TableId, std::span<const int64_t>) { return {}; }
@@ -91,6 +98,40 @@ Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Val
     return encode_sums(partition.get_table(), rows);
   }
   encode_updates(partition, values);
+  return {};
+}
+
+Status UpdateBatch::add_quantized_updates(TableId table, std::span<const uint64_t> keys,
+                                          std::span<const float> values, uint32_t bit_count,
+                                          uint64_t seed) {
+  RETURN_IF_ERROR(layout_->check_quantization(table, bit_count));
+  RETURN_IF_ERROR(layout_->check_values(table, ValueType::kFloat32, keys.size(), values.size(),
+                                        /*is_update=*/true));
+  const size_t dimension = layout_->rows[table].dimension;
+  const size_t row_bytes = protocol::get_quantized_row_bytes(dimension, bit_count);
+  const size_t request_bytes = keys.size() * (sizeof(uint64_t) + row_bytes);
+  RETURN_IF_ERROR(check_request_size(request_bytes));
+  RETURN_IF_ERROR(check_magnitudes(*layout_, table, values,
+                                   get_magnitude_bits(protocol::kMaxQuantizedMagnitude)));
+  const KeyPartition partition(table, keys, layout_->shard_count, row_bytes);
+  if (partition.has_duplicates()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a quantized update of table \"{}\" repeats a key; expected distinct keys",
+                      layout_->info.tables[table].name);
+  }
+  const uint64_t call_seed = base::mix64(seed + encoded_rows_.size());
+  const auto write_rows = [&](RowRange<std::byte> range) {
+    for (const size_t index : partition.get_indexes(range)) {
+      protocol::quantize_row_stochastically(values.subspan(index * dimension, dimension), bit_count,
+                                            call_seed + keys[index], range.rows);
+      range.rows += row_bytes;
+    }
+  };
+  const BlockFormat format = {.operation = protocol::Operation::kUpdateQuantized,
+                              .row_bytes = row_bytes,
+                              .bit_count = static_cast<uint8_t>(bit_count)};
+  encoded_rows_.push_back({table, format.operation, request_bytes,
+                           partition.get_slices().encode_writes({&format, 1}, write_rows)});
   return {};
 }
 

@@ -27,6 +27,10 @@ class UpdateBatch {
   template <typename Value>
   Status add_pulled_updates(const PullPlan& plan, std::span<const Value> values);
 
+  // See Unit::update_quantized. seed decides the rounding.
+  Status add_quantized_updates(TableId table, std::span<const uint64_t> keys,
+                               std::span<const float> values, uint32_t bit_count, uint64_t seed);
+
   // Takes the result of KeySlices::encode_writes as the table's only update.
   Status add_encoded_updates(TableId table, std::vector<base::Buffer> slices);
 

@@ -81,11 +81,11 @@ Result<BlockHeader> decode_block_header(std::span<const std::byte> bytes) {
     return make_error(ErrorCode::kDataLoss, "block header is truncated to {} bytes", bytes.size());
   }
   const auto header = load_value<BlockHeader>(bytes.data());
-  if (header.operation > Operation::kRenew || header.precision > Precision::kFloat8 ||
+  if (header.operation > Operation::kUpdateQuantized || header.precision > Precision::kFloat8 ||
       header.extra_bit_count > kMaxExtraBitCount) {
     return make_error(ErrorCode::kDataLoss,
                       "block has operation {}, precision {} and extra_bit_count {}; expected at "
-                      "most 10, 2 and 32",
+                      "most 12, 2 and 32",
                       static_cast<int>(header.operation), static_cast<int>(header.precision),
                       header.extra_bit_count);
   }

@@ -47,6 +47,9 @@ enum class Operation : uint8_t {
   kReadExported,
   // As kUpdate with zeros. Each key has only a float32 occurrence count, for admission.
   kRenew,
+  // As kRead and kUpdate, with the wire rows of quantized_rows.h and BlockHeader::bit_count.
+  kReadQuantized,
+  kUpdateQuantized,
 };
 
 // Of the weights in a compact operation. Other operations have kFloat32, and ignore it.
@@ -56,7 +59,12 @@ constexpr size_t kStepParameterBytes = 40;
 
 constexpr bool is_read(Operation operation) {
   return operation == Operation::kRead || operation == Operation::kReadState ||
-         operation == Operation::kReadValues || operation == Operation::kReadExported;
+         operation == Operation::kReadValues || operation == Operation::kReadExported ||
+         operation == Operation::kReadQuantized;
+}
+
+constexpr bool is_quantized(Operation operation) {
+  return operation == Operation::kReadQuantized || operation == Operation::kUpdateQuantized;
 }
 
 // Returns whether operation has stored rows.
@@ -75,7 +83,7 @@ struct BlockHeader {
   Operation operation = Operation::kRead;
   Precision precision = Precision::kFloat32;
   uint8_t extra_bit_count = kMaxExtraBitCount;
-  uint8_t padding = 0;
+  uint8_t bit_count = 0;  // Of each value, in a quantized operation.
 
   HashListShape get_key_shape() const { return {key_count, extra_bit_count}; }
 };

@@ -108,10 +108,14 @@ void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fracti
 }
 
 void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
-                          std::span<const uint64_t> hashes, std::byte* block_reply) const {
+                          std::span<const uint64_t> hashes, std::byte* block_reply) {
   std::array<std::byte*, RowTable::kMaxBatchSize> rows;
   if (const auto entry = tables_.find(block.table); entry != tables_.end()) {
     entry->second.find_rows(hashes, rows.data());
+    if (block.operation == Operation::kReadQuantized &&
+        schema_.find_window_optimizer(block.table) != nullptr) {
+      return read_quantized_rows(block, first_index, hashes, rows, block_reply);
+    }
   } else {
     std::fill_n(rows.begin(), hashes.size(), nullptr);
   }
@@ -124,6 +128,30 @@ void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
     schema_.read_rows(block, first_index + offset, hashes.subspan(offset, count),
                       wide.widen_rows({&rows[offset], count}), block_reply);
   }
+}
+
+void ShardRows::read_quantized_rows(const protocol::Block& block, size_t first_index,
+                                    std::span<const uint64_t> hashes,
+                                    std::span<std::byte* const> rows, std::byte* block_reply) {
+  auto& encoded_rows = tables_.at(block.table).encoded_rows;
+  const size_t reply_bytes = schema_.get_reply_bytes(block);
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    const std::span<std::byte> reply(block_reply + (first_index + index) * reply_bytes,
+                                     reply_bytes);
+    const std::pair key(hashes[index], block.bit_count);
+    if (const auto entry = encoded_rows.find(key); entry != encoded_rows.end()) {
+      std::ranges::copy(entry->second.span(), reply.begin());
+      continue;
+    }
+    schema_.read_rows(block, first_index + index, hashes.subspan(index, 1), rows.subspan(index, 1),
+                      block_reply);
+    if (rows[index] != nullptr) encoded_rows.emplace(key, base::Buffer::copy_from(reply));
+  }
+}
+
+void ShardRows::drop_encoded_rows(uint32_t table) {
+  if (const auto entry = tables_.find(table); entry != tables_.end())
+    entry->second.encoded_rows.clear();
 }
 
 ShardRows::Table& ShardRows::get_or_create_table(uint32_t table) {
@@ -174,6 +202,8 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
                            std::span<const uint64_t> hashes, float staleness_fraction,
                            uint8_t admission_epoch, uint64_t rounding_seed) {
   const RowKernel& kernel = schema_.get_kernel(block.table);
+  if (protocol::is_assignment(block.operation) || block.operation == Operation::kAssignValues)
+    drop_encoded_rows(block.table);
   modify_wide_rows(block.table, hashes, rounding_seed, [&](const RowBatch& batch) {
     if (protocol::is_assignment(block.operation)) {
       return assign_rows(block, first_index + batch.first_index, kernel.get_layout(),
@@ -198,6 +228,7 @@ void ShardRows::close_window(int64_t previous_window_number, int64_t window_numb
       }
     });
     hashes.clear();
+    drop_encoded_rows(table);
   }
 }
 
@@ -214,6 +245,7 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
     return make_error(ErrorCode::kDataLoss, "{} bytes are not whole rows of table {}",
                       packed_rows.size(), table);
   }
+  drop_encoded_rows(table);
   std::vector<uint64_t> hashes(packed_rows.size() / stride);
   for (size_t index = 0; index < hashes.size(); ++index) {
     hashes[index] = protocol::hash_key(load_unaligned<uint64_t>(&packed_rows[index * stride]));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <map>
@@ -30,7 +31,7 @@ class ShardRows {
   // Both take the hashes of a validated block's keys from first_index on; a read takes at most
   // RowTable::kMaxBatchSize.
   void read_rows(const protocol::Block& block, size_t first_index, std::span<const uint64_t> hashes,
-                 std::byte* block_reply) const;
+                 std::byte* block_reply);
   void write_rows(const protocol::Block& block, size_t first_index,
                   std::span<const uint64_t> hashes, float staleness_fraction,
                   uint8_t admission_epoch, uint64_t rounding_seed);
@@ -61,9 +62,16 @@ class ShardRows {
     std::vector<TableSnapshot*> snapshots;
     // The hash of every row that may have a gradient in the open window.
     absl::btree_set<uint64_t> window_hashes;
+    // The replies to quantized reads since the values last changed, by hash and bit count.
+    absl::flat_hash_map<std::pair<uint64_t, uint8_t>, base::Buffer> encoded_rows;
   };
 
   Table& get_or_create_table(uint32_t table);
+  // Encodes a row once for all reads of a window.
+  void read_quantized_rows(const protocol::Block& block, size_t first_index,
+                           std::span<const uint64_t> hashes, std::span<std::byte* const> rows,
+                           std::byte* block_reply);
+  void drop_encoded_rows(uint32_t table);
   void modify_rows(uint32_t table, std::span<const uint64_t> hashes,
                    absl::FunctionRef<void(const RowBatch&)> modify_batch);
   // Passes the rows in RowFormat::kLayout.

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/vectorize.h"
+#include "protocol/quantized_rows.h"
 #include "protocol/update_rules.h"
 
 namespace spotps::table {
@@ -51,6 +52,24 @@ Status validate_counts(const protocol::Block& block, const std::string& table_na
       ErrorCode::kInvalidArgument,
       "a renewal of table {} has row_bytes {}; expected one finite float32 for each key",
       table_name, block.row_bytes);
+}
+
+// Operation::kUpdateQuantized.
+Status validate_quantized_rows(const protocol::Block& block, size_t dimension,
+                               const std::string& table_name) {
+  const size_t row_bytes = protocol::get_quantized_row_bytes(dimension, block.bit_count);
+  if (block.row_bytes != row_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "row_bytes of table {} is {}; expected {}",
+                      table_name, block.row_bytes, row_bytes);
+  }
+  for (size_t index = 0; index < block.key_count; ++index) {
+    if (protocol::is_quantized_row_finite(block.values + index * row_bytes, block.bit_count,
+                                          dimension))
+      continue;
+    return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains NaN or infinity",
+                      table_name);
+  }
+  return {};
 }
 
 // Operation::kAssignValues.
@@ -115,6 +134,10 @@ Status TableSchema::validate_keys(const protocol::Slice& slice, bool* are_distin
 }
 
 size_t TableSchema::get_reply_bytes(const protocol::BlockHeader& header) const {
+  if (protocol::is_quantized(header.operation)) {
+    return protocol::get_quantized_row_bytes(get_kernel(header.table).get_layout().dimension,
+                                             header.bit_count);
+  }
   return protocol::is_compact(header.operation)
              ? compact_kernels_[header.table]->get_row_bytes(header)
              : get_kernel(header.table).get_layout().pull_bytes;
@@ -127,6 +150,22 @@ void TableSchema::read_rows(const protocol::Block& block, size_t first_index,
   std::byte* const output = block_reply + first_index * reply_bytes;
   if (protocol::is_compact(block.operation)) {
     return compact_kernels_[block.table]->read_rows(block, hashes, rows, output);
+  }
+  if (protocol::is_quantized(block.operation)) {
+    const RowKernel& kernel = get_kernel(block.table);
+    base::Buffer initial_row;
+    std::vector<float> scratch;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      const std::byte* row = rows[index];
+      if (row == nullptr) {
+        if (initial_row.empty()) initial_row = base::Buffer(kernel.get_layout().row_bytes);
+        kernel.initialize_row(protocol::restore_key(hashes[index]), initial_row.data());
+        row = initial_row.data();
+      }
+      protocol::quantize_row(find_window_optimizer(block.table)->get_pulled_values(row, scratch),
+                             block.bit_count, output + index * reply_bytes);
+    }
+    return;
   }
   std::array<uint64_t, 256> keys;
   for (size_t offset = 0; offset < rows.size(); offset += keys.size()) {
@@ -178,7 +217,12 @@ void TableSchema::apply_updates(const protocol::Block& block, size_t first_index
         .apply_updates(rows, updates, staleness_fraction, admission_epoch);
   }
   for (size_t index = 0; index < rows.size(); ++index) {
-    window_optimizer->add_gradient(rows[index], updates + index * block.row_bytes);
+    const std::byte* const update = updates + index * block.row_bytes;
+    if (protocol::is_quantized(block.operation)) {
+      window_optimizer->add_quantized_gradient(rows[index], update, block.bit_count);
+    } else {
+      window_optimizer->add_gradient(rows[index], update);
+    }
   }
 }
 
@@ -191,6 +235,14 @@ Status TableSchema::validate_table(const protocol::Block& block) const {
     return make_error(ErrorCode::kInvalidArgument,
                       "a block of table {} has operation {}, which requires blends_updates",
                       table_names_[block.table], static_cast<int>(block.operation));
+  }
+  if (protocol::is_quantized(block.operation) &&
+      (find_window_optimizer(block.table) == nullptr ||
+       !protocol::is_quantized_bit_count(block.bit_count))) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "a quantized block of table {} has bit_count {}; expected 2 to 8, and a windowed optimizer",
+        table_names_[block.table], block.bit_count);
   }
   return {};
 }
@@ -207,6 +259,9 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
   if (block.key_count == 0 && compact_kernel == nullptr) return {};
   if (block.operation == protocol::Operation::kAssignValues) return validate_assigned_values(block);
   if (block.operation == protocol::Operation::kRenew) return validate_counts(block, name);
+  if (protocol::is_quantized(block.operation)) {
+    return validate_quantized_rows(block, kernel.get_layout().dimension, name);
+  }
   const bool is_update = !protocol::is_assignment(block.operation);
   const protocol::RowLayout& layout = kernel.get_layout();
   const bool has_prefixes = has_row_prefixes(block, layout);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/vectorize.h"
+#include "protocol/quantized_rows.h"
 #include "protocol/training_clocks.h"
 #include "protocol/update_rules.h"
 #include "table/orthogonalization.h"
@@ -166,16 +167,30 @@ WindowOptimizer::WindowOptimizer(const pb::JobSpec& job, const pb::TableSpec& ta
       window_count_(protocol::get_window_count(job)),
       window_fraction_(compute_window_fraction(job)) {}
 
+std::span<float> WindowOptimizer::get_gradient_sums(std::byte* row) const {
+  return {reinterpret_cast<float*>(row + layout_.state_offset) + protocol::kRowMatrixValueCount,
+          layout_.dimension};
+}
+
 void WindowOptimizer::add_gradient(std::byte* row, const std::byte* wire_values) const {
-  const std::span<float> sums(
-      reinterpret_cast<float*>(row + layout_.state_offset) + protocol::kRowMatrixValueCount,
-      layout_.dimension);
+  const std::span<float> sums = get_gradient_sums(row);
   if (layout_.wire_value_bytes == sizeof(float)) {
     add_wire_values<float>({wire_values}, sums);
   } else {
     add_wire_values<uint16_t>({wire_values}, sums);
   }
   protocol::write_row_metadata(layout_, {}, row);
+}
+
+void WindowOptimizer::add_quantized_gradient(std::byte* row, const std::byte* wire_row,
+                                             uint32_t bit_count) const {
+  protocol::add_quantized_row(wire_row, bit_count, get_gradient_sums(row));
+  protocol::write_row_metadata(layout_, {}, row);
+}
+
+std::span<const float> WindowOptimizer::get_pulled_values(const std::byte* row,
+                                                          std::vector<float>& /*scratch*/) const {
+  return {reinterpret_cast<const float*>(row), layout_.dimension};
 }
 
 void WindowOptimizer::take_step(std::byte* row, int64_t previous_window_number,

@@ -9,6 +9,7 @@
 
 #include "net/framing.h"
 #include "protocol/compact_rows.h"
+#include "protocol/quantized_rows.h"
 #include "protocol/slice.h"
 #include "unit/server/server_fixture.h"
 
@@ -154,10 +155,11 @@ class FuzzedServer : public server::ServerFixture {
     protocol::BlockHeader header;
     header.table = input_.read_integer() % (kTables.size() + 1);
     header.key_count = input_.read_integer();
-    constexpr int kOperationCount = static_cast<int>(protocol::Operation::kRenew) + 1;
+    constexpr int kOperationCount = static_cast<int>(protocol::Operation::kUpdateQuantized) + 1;
     header.operation = static_cast<protocol::Operation>(input_.read_integer() % kOperationCount);
     header.precision = static_cast<protocol::Precision>(input_.read_integer() % 3);
     header.extra_bit_count = input_.read_integer() % 5 * 8;
+    if (protocol::is_quantized(header.operation)) header.bit_count = input_.read_integer() % 10;
     header.row_bytes = input_.read_integer();
     if (header.row_bytes < 200 && header.table < kTables.size()) {
       const protocol::RowLayout layout =
@@ -169,6 +171,9 @@ class FuzzedServer : public server::ServerFixture {
             header.operation, header.precision, layout.dimension - 1, layout.has_metadata);
       }
       if (header.operation == protocol::Operation::kRenew) header.row_bytes = sizeof(float);
+      if (protocol::is_quantized_bit_count(header.bit_count)) {
+        header.row_bytes = protocol::get_quantized_row_bytes(layout.dimension, header.bit_count);
+      }
       if (protocol::is_read(header.operation)) header.row_bytes = 0;
     }
     return header;

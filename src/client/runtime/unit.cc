@@ -168,11 +168,12 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
   std::vector<PendingPull> pulls;
   std::vector<client::ShardRead> reads;
   size_t request_bytes = 0;
-  const auto operation =
-      is_validation() ? protocol::Operation::kReadExported : protocol::Operation::kRead;
-  for (const auto& [table, keys] : requests) {
+  for (const auto& [table, keys, bit_count] : requests) {
+    const auto operation = is_validation()  ? protocol::Operation::kReadExported
+                           : bit_count != 0 ? protocol::Operation::kReadQuantized
+                                            : protocol::Operation::kRead;
     ASSIGN_OR_RETURN(client::PullPlan plan,
-                     client::PullPlan::create(layout, table, keys, operation));
+                     client::PullPlan::create(layout, table, keys, operation, bit_count));
     request_bytes += keys.size() * (sizeof(uint64_t) + layout.rows[table].pull_bytes);
     const size_t first_read_index = reads.size();
     std::ranges::move(plan.encode_reads(), std::back_inserter(reads));
@@ -223,6 +224,15 @@ Status Unit::update_pulled(const PendingPull& pull, std::span<const float> value
 Status Unit::update_pulled(const PendingPull& pull, std::span<const int64_t> values) {
   RETURN_IF_ERROR(check_open(*state_));
   return state_->updates.add_pulled_updates(pull.state_->plan, values);
+}
+
+Status Unit::update_quantized(TableId table, std::span<const uint64_t> keys,
+                              std::span<const float> values, uint32_t bit_count) {
+  RETURN_IF_ERROR(check_open(*state_));
+  // Every attempt at a unit rounds alike, so a sequential job is reproducible.
+  const uint64_t job_seed = base::mix64(state_->runtime->get_layout().info.seed);
+  const uint64_t seed = base::mix64(base::mix64(job_seed + get_clock()) + get_partition());
+  return state_->updates.add_quantized_updates(table, keys, values, bit_count, seed);
 }
 
 Status Unit::assign(TableId table, std::span<const uint64_t> keys,

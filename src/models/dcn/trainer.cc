@@ -10,10 +10,15 @@
 #include "models/dcn/dense_layout.h"
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/run_gradient.h"
+#include "protocol/spec_version.h"
 #include "protocol/table_spec.h"
 
 namespace spotps::models::dcn {
 namespace {
+
+// The bits for each dense weight on the wire; see journal/dense-wire.md.
+constexpr uint32_t kDensePullBitCount = 8;
+constexpr uint32_t kDensePushBitCount = 8;
 
 Status make_divergence_error(std::string_view cause) {
   return make_error(ErrorCode::kFailedPrecondition,
@@ -45,6 +50,7 @@ class Trainer final : public UnitTrainer {
       : training_(workload.training()),
         seed_(spec.seed()),
         has_admission_(spec.tables(kModelTable).admission_count() > 1),
+        quantizes_dense_rows_(spec.rule_version() >= protocol::kFirstQuantizedRuleVersion),
         shape_(workload.model().dcn()),
         layout_(workload.model().dcn()),
         gradient_(make_run_gradient(shape_, choose_and_log_precision(shape_))),
@@ -60,7 +66,9 @@ class Trainer final : public UnitTrainer {
     if (run.get_row_count() == 0) return run.metrics;
     const size_t value_count = run.keys.size() * shape_.embedding_dimension;
     const std::span<float> embeddings = resize_values(embeddings_, value_count);
-    const TableKeys requests[] = {{kModelTable, run.keys}, {kDenseTable, dense_keys_}};
+    const TableKeys requests[] = {
+        {kModelTable, run.keys},
+        {kDenseTable, dense_keys_, quantizes_dense_rows_ ? kDensePullBitCount : 0}};
     ASSIGN_OR_RETURN(const std::vector<PendingPull> pulls, unit.start_pulls(requests));
     RETURN_IF_ERROR(pulls[kModelTable].wait(embeddings));
     RETURN_IF_ERROR(pulls[kDenseTable].wait(dense_rows_));
@@ -80,7 +88,10 @@ class Trainer final : public UnitTrainer {
     for (size_t index = 0; index < dense_keys_.size(); ++index) {
       layout_.pack_row(index, parameter_gradients_, get_dense_row(index));
     }
-    RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(pulls[kDenseTable], dense_rows_)));
+    RETURN_IF_ERROR(explain_refused_update(
+        quantizes_dense_rows_
+            ? unit.update_quantized(kDenseTable, dense_keys_, dense_rows_, kDensePushBitCount)
+            : unit.update_pulled(pulls[kDenseTable], dense_rows_)));
     RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(
         pulls[kModelTable],
         has_admission_ ? append_counts(run, embedding_gradients) : embedding_gradients)));
@@ -131,6 +142,7 @@ class Trainer final : public UnitTrainer {
   const pb::TrainingSettings& training_;
   const uint64_t seed_;
   const bool has_admission_;
+  const bool quantizes_dense_rows_;
   const Shape shape_;
   const DenseLayout layout_;
   const std::unique_ptr<RunGradient> gradient_;
