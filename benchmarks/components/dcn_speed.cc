@@ -1,23 +1,22 @@
-// Measures the CPU time per example of the default dcn model's gradient on one core, and of its
-// matrix products alone, which is the roofline. The two alternate, and each time is the least and
-// the median over the trials. ONEDNN_MAX_CPU_ISA=AVX2 or AVX512_CORE selects an instruction set.
+// Measures the CPU time per example of the default dcn model's gradient in each precision, and of
+// oneDNN's matrix products alone. They alternate, and each time is the median and the least over the
+// trials. ONEDNN_MAX_CPU_ISA=AVX2 or AVX512_CORE selects an instruction set.
 //
-// Usage: dcn_speed [RUN_ROW_COUNT]
+// Usage: dcn_speed [RUN_ROW_COUNT [THREAD_COUNT [NAME]]]
 
 #include <algorithm>
 #include <ctime>
 #include <random>
 
 #include "data/example_reader.h"
-#include "models/dcn/network.h"
-#include "models/dcn/run_gradient.h"
+#include "models/dcn/precision.h"
 #include "models/workload.h"
 #include "submit/planning/plan_job.h"
 
 namespace spotps::models::dcn {
 namespace {
 
-constexpr int kTrialCount = 21;
+constexpr int kTrialCount = 11;
 
 template <typename Element>
 std::vector<Element> draw_values(size_t count, float stddev) {
@@ -34,7 +33,7 @@ class Products {
  public:
   explicit Products(const Shape& shape)
       : shape_(shape),
-        batch_size_(choose_batch_size(shape)),
+        batch_size_(make_onednn_weights<Element>(shape)->get_batch_size()),
         parameters_(draw_values<Element>(shape.parameter_count, 0.04F)),
         activations_(draw_values<Element>(batch_size_ * shape.input_width, 1)),
         gradients_(shape.parameter_count),
@@ -65,43 +64,62 @@ class Products {
   std::vector<float> products_;
 };
 
+struct Candidate {
+  std::string name;
+  std::function<void()> compute;
+  std::vector<double> times = {};
+};
+
 template <typename Element>
-void compare_with_products(const Shape& shape, const Run& run, Precision precision) {
+Candidate make_products_candidate(std::string name, const Shape& shape, size_t row_count) {
+  return {std::move(name), [products = std::make_shared<Products<Element>>(shape), row_count] {
+            products->multiply_rows(row_count);
+          }};
+}
+
+// An empty name selects all candidates.
+void compare_precisions(const Shape& shape, const Run& run, size_t thread_count,
+                        std::string_view name) {
   const std::vector<float> embeddings =
       draw_values<float>(run.keys.size() * shape.embedding_dimension, 0.1F);
   const std::vector<float> parameters = draw_values<float>(shape.parameter_count, 0.04F);
-  std::vector<float> embedding_gradients(embeddings.size());
-  std::vector<float> parameter_gradients(parameters.size());
-  const std::unique_ptr<RunGradient> gradient = make_run_gradient(shape, precision);
-  Products<Element> products(shape);
-  std::vector<double> gradient_times;
-  std::vector<double> product_times;
-  const auto measure_microseconds = [&](auto compute) {
-    const std::clock_t start_time = std::clock();
-    compute();
-    return 1e6 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC /
-           run.get_row_count();
-  };
-  for (int trial = 0; trial < kTrialCount; ++trial) {
-    product_times.push_back(
-        measure_microseconds([&] { products.multiply_rows(run.get_row_count()); }));
-    gradient_times.push_back(measure_microseconds([&] {
-      gradient->compute_gradient(run, {embeddings, parameters},
-                                 {embedding_gradients, parameter_gradients}, {});
-    }));
+  base::ScratchArray<float> embedding_gradients;
+  base::ScratchArray<float> parameter_gradients;
+  embedding_gradients.reset(embeddings.size());
+  parameter_gradients.reset(parameters.size());
+  base::BackgroundThreads threads;
+  std::vector candidates = {
+      make_products_candidate<float>("float32-products", shape, run.get_row_count())};
+  if (MatrixMultiplier<Bfloat16>::is_supported()) {
+    candidates.push_back(
+        make_products_candidate<Bfloat16>("bfloat16-products", shape, run.get_row_count()));
   }
-  std::ranges::sort(gradient_times);
-  std::ranges::sort(product_times);
-  const double gradient_time = gradient_times[kTrialCount / 2];
-  const double product_time = product_times[kTrialCount / 2];
-  fmt::print(
-      "{}: gradient {:.1f} us (least {:.1f}), products {:.1f} us (least {:.1f}), {:.0f}% of their "
-      "rate\n",
-      precision == Precision::kFloat32 ? "float32" : "bfloat16", gradient_time, gradient_times[0],
-      product_time, product_times[0], 100 * product_time / gradient_time);
+  for (const Precision& precision : list_precisions()) {
+    candidates.push_back(
+        {precision.name, [&, gradient = std::shared_ptr(precision.make_run_gradient(shape))] {
+           gradient->compute_gradient(run, {embeddings, parameters},
+                                      {embedding_gradients, parameter_gradients},
+                                      {&threads, thread_count});
+         }});
+  }
+  std::erase_if(candidates,
+                [&](const Candidate& candidate) { return !name.empty() && candidate.name != name; });
+  for (int trial = 0; trial < kTrialCount; ++trial) {
+    for (Candidate& candidate : candidates) {
+      const std::clock_t start_time = std::clock();
+      candidate.compute();
+      candidate.times.push_back(1e6 * static_cast<double>(std::clock() - start_time) /
+                                CLOCKS_PER_SEC / run.get_row_count());
+    }
+  }
+  for (Candidate& candidate : candidates) {
+    std::ranges::sort(candidate.times);
+    fmt::print("{}: {:.1f} us (least {:.1f})\n", candidate.name, candidate.times[kTrialCount / 2],
+               candidate.times[0]);
+  }
 }
 
-Status run_benchmark(const std::string& row_count) {
+Status run_benchmark(const std::string& row_count, size_t thread_count, std::string_view name) {
   ASSIGN_OR_RETURN(
       const pb::JobSpec spec,
       submit::plan_job({.model = "dcn", .input = {.locations = {"synthetic:rows=" + row_count}}},
@@ -117,10 +135,7 @@ Status run_benchmark(const std::string& row_count) {
                                    }));
   ASSIGN_OR_RETURN(const PreparedRun prepared_run, builder->finish_run({0, 1}));
   const Run& run = *static_cast<const Run*>(prepared_run.examples.get());
-  const Shape shape(workload.model().dcn());
-  compare_with_products<float>(shape, run, Precision::kFloat32);
-  if (MatrixMultiplier<Bfloat16>::is_supported())
-    compare_with_products<Bfloat16>(shape, run, Precision::kBfloat16);
+  compare_precisions(Shape(workload.model().dcn()), run, thread_count, name);
   return {};
 }
 
@@ -128,7 +143,7 @@ Status run_benchmark(const std::string& row_count) {
 }  // namespace spotps::models::dcn
 
 int main(int argc, char** argv) {
-  const spotps::Status status = spotps::models::dcn::run_benchmark(argc > 1 ? argv[1] : "4096");
+  const spotps::Status status = spotps::models::dcn::run_benchmark(argc > 1 ? argv[1] : "4096", argc > 2 ? std::stoul(argv[2]) : 1, argc > 3 ? argv[3] : "");
   if (!status.ok()) fmt::print(stderr, "{}\n", status.message());
   return status.ok() ? 0 : 1;
 }

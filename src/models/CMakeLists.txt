@@ -7,3 +7,5 @@ target_include_directories(spotps_models SYSTEM PUBLIC ${DNNL_INCLUDE_DIRECTORY}
 set_source_files_properties(training/local_model.cc PROPERTIES COMPILE_OPTIONS -ffp-contract=fast)
 # GCC vectorizes a minimum of floats only if their comparison cannot trap.
 set_source_files_properties(training/amplification.cc PROPERTIES COMPILE_OPTIONS -fno-trapping-math)
+set_source_files_properties(dcn/integer_blocks.cc dcn/integer_product.cc
+                            PROPERTIES COMPILE_OPTIONS "-ffp-contract=fast;-fopenmp-simd")

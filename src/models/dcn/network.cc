@@ -2,62 +2,16 @@
 
 #include <algorithm>
 
-#include "base/vectorize.h"
-
 namespace spotps::models::dcn {
-namespace {
-
-// Calls visit(offset, column) for each element of a matrix. The calls of one row must be
-// independent.
-template <typename Visitor>
-SPOTPS_VECTORIZED [[gnu::flatten]] void visit_elements(size_t row_count, size_t column_count,
-                                                       Visitor visit) {
-  for (size_t row = 0; row < row_count; ++row) {
-#pragma GCC ivdep
-    for (size_t column = 0; column < column_count; ++column) {
-      visit(row * column_count + column, column);
-    }
-  }
-}
-
-}  // namespace
 
 template <typename Element>
-void convert_values(const float* values, size_t count, Element* elements) {
-  visit_elements(1, count,
-                 [=](size_t offset, size_t) { store_value(values[offset], elements[offset]); });
-}
-
-template void convert_values(const float*, size_t, Bfloat16*);
-
-size_t choose_batch_size(const Shape& shape) {
-  constexpr size_t kMaxBatchSize = 256;
-  constexpr size_t kMinBatchSize = kBatchSizeMultiple;
-  constexpr size_t kMaxValueCount = 1 << 22;
-  size_t value_count = 0;
-  for (const Layer& layer : shape.layers) value_count += layer.input_count + layer.output_count;
-  return std::clamp(kMaxValueCount / value_count / kBatchSizeMultiple * kBatchSizeMultiple,
-                    kMinBatchSize, kMaxBatchSize);
-}
-
-template <typename Element>
-Network<Element>::Network(const Shape& shape)
-    : shape_(shape), layer_inputs_(shape.layers.size()), gates_(shape.cross_layer_count) {
+Network<Element>::Network(const Shape& shape, const NetworkWeights<Element>& weights)
+    : shape_(shape), weights_(weights), layer_products_(weights.make_products()), layer_inputs_(shape.layers.size()), gates_(shape.cross_layer_count) {
   for (const Layer& layer : shape.layers) max_width_ = std::max(max_width_, layer.input_count);
 }
 
 template <typename Element>
-void Network<Element>::apply_layer(size_t index, const Element* parameters) {
-  const Layer& layer = shape_.layers[index];
-  const MatrixView<Element> weights = {parameters + layer.weight_offset, layer.output_count,
-                                       layer.input_count};
-  multiplier_.multiply({layer_inputs_[index].data(), row_count_, layer.input_count},
-                       weights.transpose(), products_.data(), ProductMode::kAssign);
-}
-
-template <typename Element>
-std::span<const float> Network<Element>::compute_logits(std::span<const Element> parameters,
-                                                        std::span<const float> inputs) {
+std::span<const float> Network<Element>::compute_logits(std::span<const float> inputs) {
   const size_t width = shape_.input_width;
   row_count_ = inputs.size() / width;
   products_.reset(row_count_ * max_width_);
@@ -66,14 +20,14 @@ std::span<const float> Network<Element>::compute_logits(std::span<const Element>
   }
   float* const products = products_.data();
   const auto get_biases = [&](size_t index) {
-    return &parameters[shape_.layers[index].bias_offset];
+    return weights_.get_parameters() + shape_.layers[index].bias_offset;
   };
 
   convert_values(inputs.data(), inputs.size(), layer_inputs_[0].data());
   for (size_t index = 0; index < shape_.get_first_mlp_index(); index += 2) {
-    apply_layer(index, parameters.data());
+    apply_layer(index);
     convert_values(products, layer_inputs_[index + 1].size(), layer_inputs_[index + 1].data());
-    apply_layer(index + 1, parameters.data());
+    apply_layer(index + 1);
     gates_[index / 2].reset(inputs.size());
     visit_elements(row_count_, width,
                    [products, biases = get_biases(index + 1), gates = gates_[index / 2].data(),
@@ -87,7 +41,7 @@ std::span<const float> Network<Element>::compute_logits(std::span<const Element>
   }
   const size_t last_index = shape_.layers.size() - 1;
   for (size_t index = shape_.get_first_mlp_index(); index < last_index; ++index) {
-    apply_layer(index, parameters.data());
+    apply_layer(index);
     visit_elements(row_count_, shape_.layers[index].output_count,
                    [products, biases = get_biases(index),
                     outputs = layer_inputs_[index + 1].data()](size_t offset, size_t column) {
@@ -95,14 +49,14 @@ std::span<const float> Network<Element>::compute_logits(std::span<const Element>
                                  outputs[offset]);
                    });
   }
-  apply_layer(last_index, parameters.data());
+  apply_layer(last_index);
   const std::span logits(products, row_count_);
   for (float& logit : logits) logit += load_value(*get_biases(last_index)) + shape_.logit_offset;
   return logits;
 }
 
 template <typename Element>
-void Network<Element>::backpropagate_layer(size_t index, const Element* parameters,
+void Network<Element>::backpropagate_layer(size_t index,
                                            float* parameter_gradients, float* input_gradients,
                                            ProductMode mode) {
   const Layer& layer = shape_.layers[index];
@@ -113,17 +67,11 @@ void Network<Element>::backpropagate_layer(size_t index, const Element* paramete
         [sums = parameter_gradients + layer.bias_offset, terms = gradients.values](
             size_t offset, size_t column) { sums[column] += load_value(terms[offset]); });
   }
-  multiplier_.multiply(gradients.transpose(),
-                       {layer_inputs_[index].data(), row_count_, layer.input_count},
-                       parameter_gradients + layer.weight_offset, ProductMode::kAdd);
-  multiplier_.multiply(gradients,
-                       {parameters + layer.weight_offset, layer.output_count, layer.input_count},
-                       input_gradients, mode);
+  layer_products_->backpropagate_layer(index, get_inputs(index), gradients, parameter_gradients, input_gradients, mode);
 }
 
 template <typename Element>
-void Network<Element>::backpropagate(std::span<const Element> parameters,
-                                     std::span<const float> logit_gradients,
+void Network<Element>::backpropagate(                                     std::span<const float> logit_gradients,
                                      std::span<float> parameter_gradients,
                                      std::span<float> input_gradients) {
   output_gradients_.reset(row_count_ * max_width_);
@@ -133,7 +81,7 @@ void Network<Element>::backpropagate(std::span<const Element> parameters,
   float* const states = state_gradients_.data();
   float* const sums = input_gradients.data();
   const auto backpropagate_to = [&](size_t index, float* target, ProductMode mode) {
-    backpropagate_layer(index, parameters.data(), parameter_gradients.data(), target, mode);
+    backpropagate_layer(index, parameter_gradients.data(), target, mode);
   };
 
   convert_values(logit_gradients.data(), row_count_, output_gradients);

@@ -4,48 +4,46 @@
 #include <vector>
 
 #include "base/scratch_array.h"
-#include "models/dcn/matrix_product.h"
-#include "models/dcn/shape.h"
+#include "models/dcn/layer_products.h"
 
 namespace spotps::models::dcn {
-
-// Training pads its batches to a multiple of this, since each row count needs kernels of its own.
-constexpr size_t kBatchSizeMultiple = 64;
-
-template <typename Element>
-void convert_values(const float* values, size_t count, Element* elements);
-
-// Returns how many rows to pass through the network at once, so that they stay in the cache.
-size_t choose_batch_size(const Shape& shape);
 
 // The forward and backward pass of one batch. Element is the type of the parameters and of the
 // stored activations; sums are float32. Not thread-safe; reuses its memory.
 template <typename Element>
 class Network {
  public:
-  // shape must outlive it. Requires load_onednn.
-  explicit Network(const Shape& shape);
+  // shape and weights must outlive it.
+  Network(const Shape& shape, const NetworkWeights<Element>& weights);
 
   // inputs has input_width values for each row. The result is valid until the next call.
-  std::span<const float> compute_logits(std::span<const Element> parameters,
-                                        std::span<const float> inputs);
+  std::span<const float> compute_logits(std::span<const float> inputs);
 
-  // Continues compute_logits, with the same parameters. Adds to parameter_gradients, and replaces
-  // input_gradients.
-  void backpropagate(std::span<const Element> parameters, std::span<const float> logit_gradients,
-                     std::span<float> parameter_gradients, std::span<float> input_gradients);
+  // Continues compute_logits, with the same parameters. Replaces input_gradients. The additions to
+  // parameter_gradients are complete after flush_gradients.
+  void backpropagate(std::span<const float> logit_gradients, std::span<float> parameter_gradients,
+                     std::span<float> input_gradients);
+  void flush_gradients(std::span<float> parameter_gradients) {
+    layer_products_->flush_gradients(parameter_gradients.data());
+  }
 
  private:
+  MatrixView<Element> get_inputs(size_t index) const {
+    return {layer_inputs_[index].data(), row_count_, shape_.layers[index].input_count};
+  }
   // Stores the layer's outputs, without its bias, in products_.
-  void apply_layer(size_t index, const Element* parameters);
+  void apply_layer(size_t index) {
+    layer_products_->apply_layer(index, get_inputs(index), products_.data());
+  }
   // From output_gradients_, adds to the layer's gradients and computes those of its inputs.
-  void backpropagate_layer(size_t index, const Element* parameters, float* parameter_gradients,
-                           float* input_gradients, ProductMode mode);
+  void backpropagate_layer(size_t index, float* parameter_gradients, float* input_gradients,
+                           ProductMode mode);
 
   const Shape& shape_;
+  const NetworkWeights<Element>& weights_;
+  const std::unique_ptr<LayerProducts<Element>> layer_products_;
   size_t max_width_ = 0;
   size_t row_count_ = 0;
-  MatrixMultiplier<Element> multiplier_;
   std::vector<base::ScratchArray<Element>> layer_inputs_;
   std::vector<base::ScratchArray<Element>> gates_;  // What each cross layer multiplies x[0] by.
   base::ScratchArray<float> products_;

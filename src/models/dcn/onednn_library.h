@@ -9,6 +9,7 @@ namespace spotps::models::dcn {
 #define SPOTPS_FOR_EACH_ONEDNN_FUNCTION(APPLY) \
   APPLY(engine_create)                         \
   APPLY(engine_destroy)                        \
+  APPLY(get_effective_cpu_isa)                 \
   APPLY(matmul_desc_init)                      \
   APPLY(memory_create)                         \
   APPLY(memory_desc_get_size)                  \

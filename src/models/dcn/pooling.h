@@ -20,7 +20,7 @@ struct FeatureRows {
 };
 
 // Where one thread adds the embeddings' gradients. Only one feature has a key index of
-// repeated_key_count or more, so threads share those gradients.
+// repeated_key_count or more, so threads share those gradients, and replace them.
 struct EmbeddingGradients {
   size_t repeated_key_count;
   float* of_repeated_keys;

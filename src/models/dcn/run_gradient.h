@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/background_threads.h"
+#include "models/dcn/layer_products.h"
 #include "models/dcn/run.h"
 
 namespace spotps::models::dcn {
@@ -24,16 +25,14 @@ class RunGradient {
   // Replaces gradients, and returns the loss sum.
   virtual double compute_gradient(const Run& run, RunValues<const float> model,
                                   RunValues<float> gradients, base::Parallelism parallelism) = 0;
+
+  // Returns the logit of each row of the last run.
+  virtual std::span<const float> get_logits() const = 0;
 };
 
-// Of the parameters and activations in the matrix products. Sums are always float32.
-enum class Precision { kFloat32, kBfloat16 };
-
-// Times a batch of this shape in each precision that the processor supports, and returns the
-// faster. Requires load_onednn.
-Precision choose_precision(const Shape& shape);
-
-// shape must outlive the result. Requires load_onednn, and a supported precision.
-std::unique_ptr<RunGradient> make_run_gradient(const Shape& shape, Precision precision);
+// shape must outlive the result.
+template <typename Element>
+std::unique_ptr<RunGradient> make_run_gradient(const Shape& shape,
+                                               std::unique_ptr<NetworkWeights<Element>> weights);
 
 }  // namespace spotps::models::dcn

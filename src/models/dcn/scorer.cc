@@ -20,7 +20,9 @@ class DcnScorer final : public Scorer {
   DcnScorer(const pb::DcnSettings& settings, std::span<const float> dense_rows)
       : shape_(settings),
         mapper_(settings),
-        parameters_(DenseLayout(settings).unpack_rows(dense_rows)) {}
+        parameters_(DenseLayout(settings).unpack_rows(dense_rows)), weights_(make_onednn_weights<float>(shape_)) {
+ weights_->load_parameters(parameters_, {});
+}
 
   void predict(const data::ExampleBatch& batch, std::span<const uint64_t> row_ids,
                RowLookup look_up_rows, std::vector<float>& predictions) const override {
@@ -30,7 +32,7 @@ class DcnScorer final : public Scorer {
     if (!row_ids.empty()) look_up_rows(row_ids, workspace->embeddings);
     workspace->key_indexes.resize(row_ids.size());
     std::iota(workspace->key_indexes.begin(), workspace->key_indexes.end(), 0);
-    const size_t batch_size = choose_batch_size(shape_);
+    const size_t batch_size = weights_->get_batch_size();
     for (size_t row = 0; row < batch.get_row_count(); row += batch_size) {
       const size_t row_count = std::min(batch_size, batch.get_row_count() - row);
       workspace->inputs.reset(row_count * shape_.input_width);
@@ -38,7 +40,7 @@ class DcnScorer final : public Scorer {
                       {batch.row_offsets.subspan(row, row_count + 1), workspace->key_indexes.data(),
                        mapped_batch.fields.data(), mapped_batch.values.data()},
                       workspace->embeddings.data(), workspace->inputs);
-      for (const float logit : workspace->network.compute_logits(parameters_, workspace->inputs)) {
+      for (const float logit : workspace->network.compute_logits(workspace->inputs)) {
         predictions.push_back(1 / (1 + std::exp(-logit)));
       }
     }
@@ -49,7 +51,7 @@ class DcnScorer final : public Scorer {
  private:
   // The memory of one call.
   struct Workspace {
-    explicit Workspace(const Shape& shape) : network(shape) {}
+    Workspace(const Shape& shape, const NetworkWeights<float>& weights) : network(shape, weights) {}
 
     Network<float> network;
     FeatureMapper::Buffers buffers;
@@ -60,7 +62,7 @@ class DcnScorer final : public Scorer {
 
   std::unique_ptr<Workspace> take_workspace() const {
     const std::lock_guard lock(mutex_);
-    if (idle_workspaces_.empty()) return std::make_unique<Workspace>(shape_);
+    if (idle_workspaces_.empty()) return std::make_unique<Workspace>(shape_, *weights_);
     std::unique_ptr<Workspace> workspace = std::move(idle_workspaces_.back());
     idle_workspaces_.pop_back();
     return workspace;
@@ -69,6 +71,7 @@ class DcnScorer final : public Scorer {
   const Shape shape_;
   const FeatureMapper mapper_;
   const std::vector<float> parameters_;
+  const std::unique_ptr<NetworkWeights<float>> weights_;
   mutable std::mutex mutex_;
   mutable std::vector<std::unique_ptr<Workspace>> idle_workspaces_;
 };

@@ -9,7 +9,7 @@
 #include "client/runtime/encoded_access.h"
 #include "models/dcn/dense_layout.h"
 #include "models/dcn/onednn_library.h"
-#include "models/dcn/run_gradient.h"
+#include "models/dcn/precision.h"
 #include "protocol/spec_version.h"
 #include "protocol/table_spec.h"
 
@@ -32,13 +32,6 @@ Status explain_refused_update(const Status& status) {
                                                       : status;
 }
 
-Precision choose_and_log_precision(const Shape& shape) {
-  const Precision precision = choose_precision(shape);
-  spdlog::info("the matrix products use {}",
-               precision == Precision::kBfloat16 ? "bfloat16" : "float32");
-  return precision;
-}
-
 std::span<float> resize_values(base::ScratchArray<float>& values, size_t count) {
   values.reset(count);
   return {values.data(), count};
@@ -46,14 +39,14 @@ std::span<float> resize_values(base::ScratchArray<float>& values, size_t count) 
 
 class Trainer final : public UnitTrainer {
  public:
-  Trainer(const pb::JobSpec& spec, const pb::Workload& workload)
+  Trainer(const pb::JobSpec& spec, const pb::Workload& workload, const Precision& precision)
       : training_(workload.training()),
         seed_(spec.seed()),
         has_admission_(spec.tables(kModelTable).admission_count() > 1),
         quantizes_dense_rows_(spec.rule_version() >= protocol::kFirstQuantizedRuleVersion),
         shape_(workload.model().dcn()),
         layout_(workload.model().dcn()),
-        gradient_(make_run_gradient(shape_, choose_and_log_precision(shape_))),
+        gradient_(precision.make_run_gradient(shape_)),
         dense_keys_(layout_.get_row_count()),
         dense_rows_(layout_.get_value_count()),
         parameters_(shape_.parameter_count),
@@ -160,7 +153,9 @@ class Trainer final : public UnitTrainer {
 Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& spec,
                                                   const pb::Workload& workload) {
   RETURN_IF_ERROR(load_onednn());
-  return std::unique_ptr<UnitTrainer>(std::make_unique<Trainer>(spec, workload));
+  ASSIGN_OR_RETURN(const Precision precision, choose_precision(Shape(workload.model().dcn())));
+  spdlog::info("the matrix products use {}", precision.name);
+  return std::unique_ptr<UnitTrainer>(std::make_unique<Trainer>(spec, workload, precision));
 }
 
 }  // namespace spotps::models::dcn

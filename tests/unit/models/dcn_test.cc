@@ -7,9 +7,8 @@
 #include "data/batch_builder.h"
 #include "models/dcn/dense_layout.h"
 #include "models/dcn/feature_mapper.h"
-#include "models/dcn/matrix_product.h"
 #include "models/dcn/onednn_library.h"
-#include "models/dcn/run_gradient.h"
+#include "models/dcn/precision.h"
 #include "models/dcn/scorer.h"
 #include "protocol/window_state.h"
 
@@ -156,6 +155,10 @@ struct Gradient {
   double loss_sum = 0;
 };
 
+std::unique_ptr<RunGradient> make_float32_gradient(const Shape& shape) {
+  return list_precisions()[0].make_run_gradient(shape);
+}
+
 class DcnTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_TRUE(load_onednn().ok()) << load_onednn().message(); }
@@ -166,7 +169,7 @@ TEST_F(DcnTest, GradientMatchesFiniteDifferences) {
        {make_settings(3, 3, {7, 5}), make_settings(16, 1, {3}), make_settings(2, 0, {9, 1, 4})}) {
     SCOPED_TRACE(settings.ShortDebugString());
     Problem problem(settings, 8);
-    const Gradient gradient(problem, *make_run_gradient(problem.shape, Precision::kFloat32), 1);
+    const Gradient gradient(problem, *make_float32_gradient(problem.shape), 1);
     EXPECT_NEAR(gradient.loss_sum, problem.compute_loss_sum(), 1e-4);
     const auto check_values = [&](std::vector<double>& values, const std::vector<float>& actual) {
       for (size_t index = 0; index < values.size(); ++index) {
@@ -183,10 +186,10 @@ TEST_F(DcnTest, GradientIsTheSameOnAnyThreadCountAndAfterOtherRuns) {
   const pb::DcnSettings settings = make_settings(16, 2, {24, 8});
   const Shape shape(settings);
   const std::unique_ptr<RunGradient> reused_computer =
-      make_run_gradient(shape, Precision::kFloat32);
+      make_float32_gradient(shape);
   for (const size_t row_count : {1100, 1, 257}) {
     const Problem problem(settings, row_count);
-    const Gradient expected(problem, *make_run_gradient(shape, Precision::kFloat32), 1);
+    const Gradient expected(problem, *make_float32_gradient(shape), 1);
     for (const size_t thread_count : {7, 2}) {
       const Gradient actual(problem, *reused_computer, thread_count);
       EXPECT_NEAR(actual.loss_sum, problem.compute_loss_sum(), 1e-2);
@@ -207,20 +210,23 @@ double compute_relative_error(std::span<const float> actual, std::span<const flo
 }
 
 // Rounding also switches some ReLUs, which changes those rows' gradients by much more than 2^-8.
-TEST_F(DcnTest, Bfloat16GradientIsNearThatOfFloat32) {
-  if (!MatrixMultiplier<Bfloat16>::is_supported()) GTEST_SKIP() << "requires AVX-512";
+TEST_F(DcnTest, GradientOfEachPrecisionIsNearThatOfFloat32) {
   for (const pb::DcnSettings& settings :
        {make_settings(16, 3, {96, 64}), make_settings(3, 1, {33, 7}), make_settings(1, 0, {1})}) {
     const Shape shape(settings);
-    const std::unique_ptr<RunGradient> computer = make_run_gradient(shape, Precision::kBfloat16);
-    for (const size_t row_count : {401, 70}) {
-      SCOPED_TRACE(fmt::format("{} rows, {}", row_count, settings.ShortDebugString()));
-      const Problem problem(settings, row_count);
-      const Gradient expected(problem, *make_run_gradient(shape, Precision::kFloat32), 1);
-      const Gradient actual(problem, *computer, 3);
-      EXPECT_NEAR(actual.loss_sum / expected.loss_sum, 1, 0.005);
-      EXPECT_LT(compute_relative_error(actual.embeddings, expected.embeddings), 0.1);
-      EXPECT_LT(compute_relative_error(actual.parameters, expected.parameters), 0.1);
+    const Problem problems[] = {{settings, 401}, {settings, 70}};
+    for (const Precision& precision : list_precisions()) {
+      const std::unique_ptr<RunGradient> computer = precision.make_run_gradient(shape);
+      for (const Problem& problem : problems) {
+        const size_t row_count = problem.run->get_row_count();
+        SCOPED_TRACE(fmt::format("{}, {} rows, {}", precision.name, row_count, settings.ShortDebugString()));
+        const Gradient expected(problem, *make_float32_gradient(shape), 1);
+        const Gradient actual(problem, *computer, row_count > 100 ? 1 : 3);
+        EXPECT_NEAR(actual.loss_sum / expected.loss_sum, 1, 0.005);
+        EXPECT_NEAR(computer->get_logits().back(), problem.compute_logit(row_count - 1), 0.05);
+        EXPECT_LT(compute_relative_error(actual.embeddings, expected.embeddings), 0.1);
+        EXPECT_LT(compute_relative_error(actual.parameters, expected.parameters), 0.1);
+      }
     }
   }
 }

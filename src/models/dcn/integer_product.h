@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "models/dcn/integer_blocks.h"
+
+namespace spotps::models::dcn {
+
+enum class IntegerKernel { kAvx2, kAvx512Vnni };
+
+// Returns those that the processor supports and ONEDNN_MAX_CPU_ISA allows, the fastest last.
+// Requires load_onednn.
+std::vector<IntegerKernel> list_integer_kernels();
+
+// Multiplies on the calling thread. product is row-major, without padding. Requires equal depths
+// above 0, and a supported kernel.
+template <typename Format, LeftLayout kLayout>
+void multiply_blocks(IntegerKernel kernel, const LeftMatrix<Format, kLayout>& left,
+                     const RightMatrix<Format>& right, float* product, ProductMode mode);
+
+}  // namespace spotps::models::dcn

@@ -1,0 +1,135 @@
+#include "models/dcn/integer_weights.h"
+
+#include <random>
+
+namespace spotps::models::dcn {
+namespace {
+
+// The weights' gradients do not fit the cache, so each pass over them adds this many rows.
+constexpr size_t kDeferredRowCount = 256;
+
+template <typename ForwardFormat, typename BackwardFormat>
+struct LayerWeights {
+  RightMatrix<ForwardFormat> forward;
+  RightMatrix<BackwardFormat> backward;
+};
+
+template <typename ForwardFormat, typename BackwardFormat>
+class IntegerProducts final : public LayerProducts<float> {
+ public:
+  IntegerProducts(const Shape& shape, IntegerKernel kernel,
+                  std::span<const LayerWeights<ForwardFormat, BackwardFormat>> weights)
+      : shape_(shape), kernel_(kernel), weights_(weights), deferred_rows_(weights.size()) {
+    for (size_t index = 0; index < weights.size(); ++index) clear_deferred_rows(index);
+  }
+
+  void apply_layer(size_t index, MatrixView<float> inputs, float* outputs) override {
+    multiply_rows(inputs, inputs_, weights_[index].forward, outputs, ProductMode::kAssign);
+    // They are in the cache now.
+    append_right_blocks(inputs, deferred_rows_[index].inputs);
+  }
+
+  void backpropagate_layer(size_t index, MatrixView<float> /*inputs*/,
+                           MatrixView<float> output_gradients, float* parameter_gradients,
+                           float* input_gradients, ProductMode input_mode) override {
+    auto& gradients = deferred_rows_[index].output_gradients;
+    append_left_blocks(output_gradients.transpose(), random_state_, gradients);
+    multiply_rows(output_gradients, output_gradients_, weights_[index].backward, input_gradients,
+                  input_mode);
+    // After the batch's last layer, so that its activations are not evicted.
+    if (index == 0 && gradients.get_depth() >= kDeferredRowCount)
+      flush_gradients(parameter_gradients);
+  }
+
+  void flush_gradients(float* parameter_gradients) override {
+    for (size_t index = 0; index < deferred_rows_.size(); ++index) {
+      const DeferredRows& rows = deferred_rows_[index];
+      if (rows.inputs.get_depth() == 0) continue;
+      multiply_blocks(kernel_, rows.output_gradients, rows.inputs,
+                      parameter_gradients + shape_.layers[index].weight_offset, ProductMode::kAdd);
+      clear_deferred_rows(index);
+    }
+  }
+
+ private:
+  // The factors of a layer's weight gradients.
+  struct DeferredRows {
+    LeftMatrix<BackwardFormat, LeftLayout::kPairMajor> output_gradients;
+    RightMatrix<BackwardFormat> inputs;
+  };
+
+  void clear_deferred_rows(size_t index) {
+    const Layer& layer = shape_.layers[index];
+    deferred_rows_[index].output_gradients.reset(layer.output_count, kDeferredRowCount);
+    deferred_rows_[index].inputs.reset(layer.input_count, kDeferredRowCount);
+  }
+
+  template <typename Format>
+  void multiply_rows(MatrixView<float> rows, LeftMatrix<Format, LeftLayout::kRowMajor>& blocks,
+                     const RightMatrix<Format>& weights, float* product, ProductMode mode) const {
+    blocks.reset(rows.row_count, rows.column_count);
+    append_left_blocks(rows, blocks);
+    multiply_blocks(kernel_, blocks, weights, product, mode);
+  }
+
+  const Shape& shape_;
+  const IntegerKernel kernel_;
+  const std::span<const LayerWeights<ForwardFormat, BackwardFormat>> weights_;
+  std::vector<DeferredRows> deferred_rows_;
+  LeftMatrix<ForwardFormat, LeftLayout::kRowMajor> inputs_;
+  LeftMatrix<BackwardFormat, LeftLayout::kRowMajor> output_gradients_;
+  uint64_t random_state_ = 0;
+};
+
+template <typename ForwardFormat, typename BackwardFormat>
+class IntegerWeights final : public NetworkWeights<float> {
+ public:
+  IntegerWeights(const Shape& shape, IntegerKernel kernel)
+      : shape_(shape), kernel_(kernel), layers_(shape.layers.size()) {}
+
+  void load_parameters(std::span<const float> parameters, base::Parallelism parallelism) override {
+    parameters_ = parameters.data();
+    const auto encode_matrix = [](MatrixView<float> matrix, auto& blocks) {
+      blocks.reset(matrix.column_count, matrix.row_count);
+      append_right_blocks(matrix, blocks);
+    };
+    parallelism.run_tasks(2 * layers_.size(), [&](size_t task) {
+      // The MLP has the largest layers, so it starts.
+      const size_t index = (shape_.get_first_mlp_index() + task / 2) % layers_.size();
+      const Layer& layer = shape_.layers[index];
+      const MatrixView<float> matrix = {parameters_ + layer.weight_offset, layer.output_count,
+                                        layer.input_count};
+      if (task % 2 == 0) return encode_matrix(matrix.transpose(), layers_[index].forward);
+      encode_matrix(matrix, layers_[index].backward);
+    });
+  }
+
+  const float* get_parameters() const override { return parameters_; }
+  size_t get_batch_size() const override { return BackwardFormat::kDepth; }
+  size_t get_row_multiple() const override { return BackwardFormat::kDepth; }
+
+  std::unique_ptr<LayerProducts<float>> make_products() const override {
+    return std::make_unique<IntegerProducts<ForwardFormat, BackwardFormat>>(shape_, kernel_,
+                                                                            layers_);
+  }
+
+ private:
+  const Shape& shape_;
+  const IntegerKernel kernel_;
+  const float* parameters_ = nullptr;
+  std::vector<LayerWeights<ForwardFormat, BackwardFormat>> layers_;
+};
+
+}  // namespace
+
+template <typename ForwardFormat, typename BackwardFormat>
+std::unique_ptr<NetworkWeights<float>> make_integer_weights(const Shape& shape,
+                                                            IntegerKernel kernel) {
+  return std::make_unique<IntegerWeights<ForwardFormat, BackwardFormat>>(shape, kernel);
+}
+
+template std::unique_ptr<NetworkWeights<float>> make_integer_weights<Int16Format, Int16Format>(const Shape&, IntegerKernel);
+template std::unique_ptr<NetworkWeights<float>> make_integer_weights<Int16Format, Int8Format>(const Shape&, IntegerKernel);
+template std::unique_ptr<NetworkWeights<float>> make_integer_weights<Int8Format, Int8Format>(const Shape&, IntegerKernel);
+
+}  // namespace spotps::models::dcn
