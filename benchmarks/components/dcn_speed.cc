@@ -1,6 +1,6 @@
 // Measures the CPU time per example of the default dcn model's gradient in each precision, and of
-// oneDNN's matrix products alone. They alternate, and each time is the median and the least over the
-// trials. ONEDNN_MAX_CPU_ISA=AVX2 or AVX512_CORE selects an instruction set.
+// oneDNN's matrix products alone. They alternate, and each time is the median and the least over
+// the trials. ONEDNN_MAX_CPU_ISA=AVX2 or AVX512_CORE selects an instruction set.
 //
 // Usage: dcn_speed [RUN_ROW_COUNT [THREAD_COUNT [NAME]]]
 
@@ -102,8 +102,9 @@ void compare_precisions(const Shape& shape, const Run& run, size_t thread_count,
                                       {&threads, thread_count});
          }});
   }
-  std::erase_if(candidates,
-                [&](const Candidate& candidate) { return !name.empty() && candidate.name != name; });
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return !name.empty() && candidate.name != name;
+  });
   for (int trial = 0; trial < kTrialCount; ++trial) {
     for (Candidate& candidate : candidates) {
       const std::clock_t start_time = std::clock();
@@ -143,7 +144,8 @@ Status run_benchmark(const std::string& row_count, size_t thread_count, std::str
 }  // namespace spotps::models::dcn
 
 int main(int argc, char** argv) {
-  const spotps::Status status = spotps::models::dcn::run_benchmark(argc > 1 ? argv[1] : "4096", argc > 2 ? std::stoul(argv[2]) : 1, argc > 3 ? argv[3] : "");
+  const spotps::Status status = spotps::models::dcn::run_benchmark(
+      argc > 1 ? argv[1] : "4096", argc > 2 ? std::stoul(argv[2]) : 1, argc > 3 ? argv[3] : "");
   if (!status.ok()) fmt::print(stderr, "{}\n", status.message());
   return status.ok() ? 0 : 1;
 }

@@ -20,7 +20,7 @@ constexpr size_t kNoiseOffsetCount = 2048;
 // kNoiseOffsetCount has each of them once.
 const float* get_rounding_noise() {
   static const auto noise = [] {
-    std::array<float, kNoiseOffsetCount + Int16Format::kDepth * kBlockWordCount> values;
+    std::array<float, kNoiseOffsetCount + Int8Format::kDepth * kBlockWordCount> values;
     for (size_t index = 0; index < kNoiseOffsetCount; ++index) {
       values[index] = (static_cast<float>(index) + 0.5F) / kNoiseOffsetCount - 0.5F;
     }
@@ -69,9 +69,8 @@ inline uint32_t encode_left_pair(float first, float second) {
   if constexpr (Format::kSumsPerWord == 1) {
     return (round_value(first) & 0xffff) | round_value(second) << 16;
   } else {
-    const uint32_t upper_half =
-        round_value(first, Format::kLeftOffset) << 16 | round_value(second, Format::kLeftOffset)
-                                                            << 24;
+    const uint32_t upper_half = round_value(first, Format::kLeftOffset) << 16 |
+                                round_value(second, Format::kLeftOffset) << 24;
     return upper_half | upper_half >> 16;
   }
 }
@@ -251,6 +250,7 @@ void append_left_blocks(MatrixView<float> matrix, LeftMatrix<Format, LeftLayout:
 template <typename Format>
 void append_left_blocks(MatrixView<float> matrix, uint64_t& random_state,
                         LeftMatrix<Format, LeftLayout::kPairMajor>& left) {
+  static_assert(Format::kDepth <= Int8Format::kDepth);  // For the noise.
   SPOTPS_CHECK(matrix.is_transposed);
   const float* const noise = get_rounding_noise();
   append_blocks(matrix.row_count, matrix.column_count, left,
@@ -267,10 +267,11 @@ void append_right_blocks(MatrixView<float> matrix, RightMatrix<Format>& right) {
       [&](size_t column, size_t row, auto& block) { encode_block(matrix, row, column, block); });
 }
 
-template void append_left_blocks(MatrixView<float>, LeftMatrix<Int16Format, LeftLayout::kRowMajor>&);
+template void append_left_blocks(MatrixView<float>,
+                                 LeftMatrix<Int16Format, LeftLayout::kRowMajor>&);
 template void append_left_blocks(MatrixView<float>, LeftMatrix<Int8Format, LeftLayout::kRowMajor>&);
-template void append_left_blocks(MatrixView<float>, uint64_t&, LeftMatrix<Int8Format, LeftLayout::kPairMajor>&);
-template void append_left_blocks(MatrixView<float>, uint64_t&, LeftMatrix<Int16Format, LeftLayout::kPairMajor>&);
+template void append_left_blocks(MatrixView<float>, uint64_t&,
+                                 LeftMatrix<Int8Format, LeftLayout::kPairMajor>&);
 template void append_right_blocks(MatrixView<float>, RightMatrix<Int16Format>&);
 template void append_right_blocks(MatrixView<float>, RightMatrix<Int8Format>&);
 

@@ -46,7 +46,8 @@ void compute_tile(Tile<Format, kLayout> tile) {
     for (auto& row_sums : sums) {
 #pragma GCC unroll 2
       for (size_t vector = 0; vector < kVectorCount; ++vector)
-        std::memcpy(&row_sums[vector], &tile.right->initial_sums[vector * kLaneCount], sizeof(Words));
+        std::memcpy(&row_sums[vector], &tile.right->initial_sums[vector * kLaneCount],
+                    sizeof(Words));
     }
     const uint32_t* left_words = tile.left->words + tile.first_row * Left::kRowStride;
     const auto* right_words = tile.right->words;
@@ -60,7 +61,8 @@ void compute_tile(Tile<Format, kLayout> tile) {
           std::memcpy(&columns[vector], &right_words[pair][vector * kLaneCount], sizeof(Words));
 #pragma GCC unroll 16
         for (size_t row = 0; row < Kernel::kRowCount; ++row) {
-          Kernel::add_products(Format(), left_words[row * Left::kRowStride + pair * Left::kPairStride],
+          Kernel::add_products(Format(),
+                               left_words[row * Left::kRowStride + pair * Left::kPairStride],
                                columns, sums[row]);
         }
       }
@@ -242,9 +244,11 @@ void multiply_blocks(IntegerKernel kernel, const LeftMatrix<Format, kLayout>& le
 #endif
 }
 
-template void multiply_blocks(IntegerKernel, const LeftMatrix<Int16Format, LeftLayout::kRowMajor>&, const RightMatrix<Int16Format>&, float*, ProductMode);
-template void multiply_blocks(IntegerKernel, const LeftMatrix<Int16Format, LeftLayout::kPairMajor>&, const RightMatrix<Int16Format>&, float*, ProductMode);
-template void multiply_blocks(IntegerKernel, const LeftMatrix<Int8Format, LeftLayout::kRowMajor>&, const RightMatrix<Int8Format>&, float*, ProductMode);
-template void multiply_blocks(IntegerKernel, const LeftMatrix<Int8Format, LeftLayout::kPairMajor>&, const RightMatrix<Int8Format>&, float*, ProductMode);
+template void multiply_blocks(IntegerKernel, const LeftMatrix<Int16Format, LeftLayout::kRowMajor>&,
+                              const RightMatrix<Int16Format>&, float*, ProductMode);
+template void multiply_blocks(IntegerKernel, const LeftMatrix<Int8Format, LeftLayout::kRowMajor>&,
+                              const RightMatrix<Int8Format>&, float*, ProductMode);
+template void multiply_blocks(IntegerKernel, const LeftMatrix<Int8Format, LeftLayout::kPairMajor>&,
+                              const RightMatrix<Int8Format>&, float*, ProductMode);
 
 }  // namespace spotps::models::dcn

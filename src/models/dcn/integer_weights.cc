@@ -5,20 +5,20 @@
 namespace spotps::models::dcn {
 namespace {
 
+using ForwardFormat = Int16Format;
+using BackwardFormat = Int8Format;
+
 // The weights' gradients do not fit the cache, so each pass over them adds this many rows.
 constexpr size_t kDeferredRowCount = 256;
 
-template <typename ForwardFormat, typename BackwardFormat>
 struct LayerWeights {
   RightMatrix<ForwardFormat> forward;
   RightMatrix<BackwardFormat> backward;
 };
 
-template <typename ForwardFormat, typename BackwardFormat>
 class IntegerProducts final : public LayerProducts<float> {
  public:
-  IntegerProducts(const Shape& shape, IntegerKernel kernel,
-                  std::span<const LayerWeights<ForwardFormat, BackwardFormat>> weights)
+  IntegerProducts(const Shape& shape, IntegerKernel kernel, std::span<const LayerWeights> weights)
       : shape_(shape), kernel_(kernel), weights_(weights), deferred_rows_(weights.size()) {
     for (size_t index = 0; index < weights.size(); ++index) clear_deferred_rows(index);
   }
@@ -74,14 +74,13 @@ class IntegerProducts final : public LayerProducts<float> {
 
   const Shape& shape_;
   const IntegerKernel kernel_;
-  const std::span<const LayerWeights<ForwardFormat, BackwardFormat>> weights_;
+  const std::span<const LayerWeights> weights_;
   std::vector<DeferredRows> deferred_rows_;
   LeftMatrix<ForwardFormat, LeftLayout::kRowMajor> inputs_;
   LeftMatrix<BackwardFormat, LeftLayout::kRowMajor> output_gradients_;
   uint64_t random_state_ = 0;
 };
 
-template <typename ForwardFormat, typename BackwardFormat>
 class IntegerWeights final : public NetworkWeights<float> {
  public:
   IntegerWeights(const Shape& shape, IntegerKernel kernel)
@@ -109,27 +108,21 @@ class IntegerWeights final : public NetworkWeights<float> {
   size_t get_row_multiple() const override { return BackwardFormat::kDepth; }
 
   std::unique_ptr<LayerProducts<float>> make_products() const override {
-    return std::make_unique<IntegerProducts<ForwardFormat, BackwardFormat>>(shape_, kernel_,
-                                                                            layers_);
+    return std::make_unique<IntegerProducts>(shape_, kernel_, layers_);
   }
 
  private:
   const Shape& shape_;
   const IntegerKernel kernel_;
   const float* parameters_ = nullptr;
-  std::vector<LayerWeights<ForwardFormat, BackwardFormat>> layers_;
+  std::vector<LayerWeights> layers_;
 };
 
 }  // namespace
 
-template <typename ForwardFormat, typename BackwardFormat>
 std::unique_ptr<NetworkWeights<float>> make_integer_weights(const Shape& shape,
                                                             IntegerKernel kernel) {
-  return std::make_unique<IntegerWeights<ForwardFormat, BackwardFormat>>(shape, kernel);
+  return std::make_unique<IntegerWeights>(shape, kernel);
 }
-
-template std::unique_ptr<NetworkWeights<float>> make_integer_weights<Int16Format, Int16Format>(const Shape&, IntegerKernel);
-template std::unique_ptr<NetworkWeights<float>> make_integer_weights<Int16Format, Int8Format>(const Shape&, IntegerKernel);
-template std::unique_ptr<NetworkWeights<float>> make_integer_weights<Int8Format, Int8Format>(const Shape&, IntegerKernel);
 
 }  // namespace spotps::models::dcn

@@ -6,7 +6,11 @@ namespace spotps::models::dcn {
 
 template <typename Element>
 Network<Element>::Network(const Shape& shape, const NetworkWeights<Element>& weights)
-    : shape_(shape), weights_(weights), layer_products_(weights.make_products()), layer_inputs_(shape.layers.size()), gates_(shape.cross_layer_count) {
+    : shape_(shape),
+      weights_(weights),
+      layer_products_(weights.make_products()),
+      layer_inputs_(shape.layers.size()),
+      gates_(shape.cross_layer_count) {
   for (const Layer& layer : shape.layers) max_width_ = std::max(max_width_, layer.input_count);
 }
 
@@ -56,9 +60,8 @@ std::span<const float> Network<Element>::compute_logits(std::span<const float> i
 }
 
 template <typename Element>
-void Network<Element>::backpropagate_layer(size_t index,
-                                           float* parameter_gradients, float* input_gradients,
-                                           ProductMode mode) {
+void Network<Element>::backpropagate_layer(size_t index, float* parameter_gradients,
+                                           float* input_gradients, ProductMode mode) {
   const Layer& layer = shape_.layers[index];
   const MatrixView<Element> gradients = {output_gradients_.data(), row_count_, layer.output_count};
   if (layer.has_bias) {
@@ -67,11 +70,12 @@ void Network<Element>::backpropagate_layer(size_t index,
         [sums = parameter_gradients + layer.bias_offset, terms = gradients.values](
             size_t offset, size_t column) { sums[column] += load_value(terms[offset]); });
   }
-  layer_products_->backpropagate_layer(index, get_inputs(index), gradients, parameter_gradients, input_gradients, mode);
+  layer_products_->backpropagate_layer(index, get_inputs(index), gradients, parameter_gradients,
+                                       input_gradients, mode);
 }
 
 template <typename Element>
-void Network<Element>::backpropagate(                                     std::span<const float> logit_gradients,
+void Network<Element>::backpropagate(std::span<const float> logit_gradients,
                                      std::span<float> parameter_gradients,
                                      std::span<float> input_gradients) {
   output_gradients_.reset(row_count_ * max_width_);

@@ -13,14 +13,16 @@ constexpr size_t kUsualDimension = 16;
 alignas(base::kCacheLineBytes) constexpr float kZeros[kMaxEmbeddingDimension] = {};
 
 // previous_values may be target.
-void add_scaled_row(const float* previous_values, const float* source, float factor, size_t dimension,
-                    float* target) {
+void add_scaled_row(const float* previous_values, const float* source, float factor,
+                    size_t dimension, float* target) {
 #pragma GCC ivdep
 #pragma GCC unroll 1  // GCC does not vectorize the loop once it has unrolled a constant count.
-  for (size_t column = 0; column < dimension; ++column) target[column] = previous_values[column] + factor * source[column];
+  for (size_t column = 0; column < dimension; ++column)
+    target[column] = previous_values[column] + factor * source[column];
 }
 
-// Calls visit(key index, key's row, offset of the field in the inputs, value, dimension) for each feature.
+// Calls visit(key index, key's row, offset of the field in the inputs, value, dimension) for each
+// feature.
 template <typename RowLocator, typename Visitor>
 SPOTPS_VECTORIZED [[gnu::flatten]] void visit_features(const Shape& shape, FeatureRows rows,
                                                        RowLocator locate_row, Visitor visit) {
@@ -47,7 +49,8 @@ void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* e
   std::ranges::fill(inputs, 0.0F);
   visit_features(
       shape, rows, [=](size_t index, size_t dimension) { return embeddings + index * dimension; },
-      [=](size_t /*index*/, const float* embedding, size_t input_offset, float value, size_t dimension) {
+      [=](size_t /*index*/, const float* embedding, size_t input_offset, float value,
+          size_t dimension) {
         add_scaled_row(&inputs[input_offset], embedding, value, dimension, &inputs[input_offset]);
       });
 }
@@ -59,11 +62,13 @@ void add_embedding_gradients(const Shape& shape, const FeatureRows& rows,
                                                  : gradients.of_all_keys) +
            index * dimension;
   };
-  visit_features(shape, rows, locate_row,
-                 [=](size_t index, float* gradient, size_t input_offset, float value, size_t dimension) {
-                   const float* const candidates[] = {kZeros, gradient};  // A branch would be unpredictable.
-add_scaled_row(candidates[index < gradients.repeated_key_count], &input_gradients[input_offset], value, dimension, gradient);
-                 });
+  visit_features(
+      shape, rows, locate_row,
+      [=](size_t index, float* gradient, size_t input_offset, float value, size_t dimension) {
+        const float* const candidates[] = {kZeros, gradient};  // A branch would be unpredictable.
+        add_scaled_row(candidates[index < gradients.repeated_key_count],
+                       &input_gradients[input_offset], value, dimension, gradient);
+      });
 }
 
 }  // namespace spotps::models::dcn

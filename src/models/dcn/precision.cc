@@ -46,8 +46,12 @@ std::chrono::nanoseconds measure_pass_time(const Shape& shape, NetworkWeights<El
 template <typename WeightsFactory, typename... Arguments>
 Precision make_precision(std::string name, WeightsFactory make_weights, Arguments... arguments) {
   return {std::move(name),
-          [=](const Shape& shape) { return make_run_gradient(shape, make_weights(shape, arguments...)); },
-          [=](const Shape& shape) { return measure_pass_time(shape, *make_weights(shape, arguments...)); }};
+          [=](const Shape& shape) {
+            return make_run_gradient(shape, make_weights(shape, arguments...));
+          },
+          [=](const Shape& shape) {
+            return measure_pass_time(shape, *make_weights(shape, arguments...));
+          }};
 }
 
 }  // namespace
@@ -57,9 +61,7 @@ std::vector<Precision> list_precisions() {
   if (MatrixMultiplier<Bfloat16>::is_supported())
     precisions.push_back(make_precision("bfloat16", make_onednn_weights<Bfloat16>));
   if (const std::vector<IntegerKernel> kernels = list_integer_kernels(); !kernels.empty()) {
-    precisions.push_back(make_precision("int16", make_integer_weights<Int16Format, Int16Format>, kernels.back()));
-    precisions.push_back(make_precision("mixed", make_integer_weights<Int16Format, Int8Format>, kernels.back()));
-    precisions.push_back(make_precision("int8", make_integer_weights<Int8Format, Int8Format>, kernels.back()));
+    precisions.push_back(make_precision("integer", make_integer_weights, kernels.back()));
   }
   return precisions;
 }

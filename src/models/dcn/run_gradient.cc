@@ -64,8 +64,8 @@ class ParallelRunGradient final : public RunGradient {
   double compute_gradient(const Run& run, RunValues<const float> model, RunValues<float> gradients,
                           base::Parallelism parallelism) override {
     const size_t batch_size = choose_even_batch_size(run.get_row_count(), parallelism.thread_count);
-    const size_t task_count = std::clamp<size_t>((run.get_row_count() + batch_size - 1) / batch_size,
-                                                 1, parallelism.thread_count);
+    const size_t task_count = std::clamp<size_t>(
+        (run.get_row_count() + batch_size - 1) / batch_size, 1, parallelism.thread_count);
     while (tasks_.size() < task_count) tasks_.emplace_back(shape_, *weights_);
     weights_->load_parameters(model.parameters, parallelism);
     logits_.resize(run.get_row_count());
@@ -146,7 +146,9 @@ std::unique_ptr<RunGradient> make_run_gradient(const Shape& shape,
   return std::make_unique<ParallelRunGradient<Element>>(shape, std::move(weights));
 }
 
-template std::unique_ptr<RunGradient> make_run_gradient(const Shape&, std::unique_ptr<NetworkWeights<float>>);
-template std::unique_ptr<RunGradient> make_run_gradient(const Shape&, std::unique_ptr<NetworkWeights<Bfloat16>>);
+template std::unique_ptr<RunGradient> make_run_gradient(const Shape&,
+                                                        std::unique_ptr<NetworkWeights<float>>);
+template std::unique_ptr<RunGradient> make_run_gradient(const Shape&,
+                                                        std::unique_ptr<NetworkWeights<Bfloat16>>);
 
 }  // namespace spotps::models::dcn

@@ -20,9 +20,10 @@ class DcnScorer final : public Scorer {
   DcnScorer(const pb::DcnSettings& settings, std::span<const float> dense_rows)
       : shape_(settings),
         mapper_(settings),
-        parameters_(DenseLayout(settings).unpack_rows(dense_rows)), weights_(make_onednn_weights<float>(shape_)) {
- weights_->load_parameters(parameters_, {});
-}
+        parameters_(DenseLayout(settings).unpack_rows(dense_rows)),
+        weights_(make_onednn_weights<float>(shape_)) {
+    weights_->load_parameters(parameters_, {});
+  }
 
   void predict(const data::ExampleBatch& batch, std::span<const uint64_t> row_ids,
                RowLookup look_up_rows, std::vector<float>& predictions) const override {

@@ -185,8 +185,7 @@ TEST_F(DcnTest, GradientMatchesFiniteDifferences) {
 TEST_F(DcnTest, GradientIsTheSameOnAnyThreadCountAndAfterOtherRuns) {
   const pb::DcnSettings settings = make_settings(16, 2, {24, 8});
   const Shape shape(settings);
-  const std::unique_ptr<RunGradient> reused_computer =
-      make_float32_gradient(shape);
+  const std::unique_ptr<RunGradient> reused_computer = make_float32_gradient(shape);
   for (const size_t row_count : {1100, 1, 257}) {
     const Problem problem(settings, row_count);
     const Gradient expected(problem, *make_float32_gradient(shape), 1);
@@ -219,7 +218,8 @@ TEST_F(DcnTest, GradientOfEachPrecisionIsNearThatOfFloat32) {
       const std::unique_ptr<RunGradient> computer = precision.make_run_gradient(shape);
       for (const Problem& problem : problems) {
         const size_t row_count = problem.run->get_row_count();
-        SCOPED_TRACE(fmt::format("{}, {} rows, {}", precision.name, row_count, settings.ShortDebugString()));
+        SCOPED_TRACE(
+            fmt::format("{}, {} rows, {}", precision.name, row_count, settings.ShortDebugString()));
         const Gradient expected(problem, *make_float32_gradient(shape), 1);
         const Gradient actual(problem, *computer, row_count > 100 ? 1 : 3);
         EXPECT_NEAR(actual.loss_sum / expected.loss_sum, 1, 0.005);

@@ -41,8 +41,8 @@ template <typename Variant>
 class IntegerProductTest : public testing::Test {
  protected:
   using Format = typename Variant::Format;
-  // Of an element, relative to the product of its two vectors' norms. All values of a constant vector
-  // are rounded alike, by up to sqrt(kDepth) / (2 * kMaxNorm).
+  // Of an element, relative to the product of its two vectors' norms. All values of a constant
+  // vector are rounded alike, by up to sqrt(kDepth) / (2 * kMaxNorm).
   static constexpr double kMaxError = std::is_same_v<Format, Int16Format> ? 4e-4 : 0.05;
 
   void SetUp() override {
@@ -102,7 +102,9 @@ TYPED_TEST_SUITE(IntegerProductTest, Variants);
 TYPED_TEST(IntegerProductTest, MatchesFloat64ForAnyShapeAndMagnitudes) {
   std::mt19937 random(1);
   std::normal_distribution<float> normal;
-  const auto draw_value = [&](size_t index) { return normal(random) * std::pow(100.0F, index % 7) / 1e6F; };
+  const auto draw_value = [&](size_t index) {
+    return normal(random) * std::pow(100.0F, index % 7) / 1e6F;
+  };
   for (const auto [row_count, depth, column_count] : std::vector<std::array<size_t, 3>>{
            {16, 64, 32}, {1, 1, 1}, {5, 531, 33}, {131, 17, 15}, {18, 112, 80}}) {
     SCOPED_TRACE(fmt::format("{} x {} x {}", row_count, depth, column_count));
@@ -124,9 +126,11 @@ TYPED_TEST(IntegerProductTest, ParallelVectorsOfAnyLengthDoNotOverflow) {
 
 TYPED_TEST(IntegerProductTest, KeepsResultsOfInfiniteAndNanValuesNotFinite) {
   for (const float value : {INFINITY, -INFINITY, NAN, -NAN}) {
-    const Matrix left(3, 70, [&](size_t row, size_t column) { return row == 1 && column == 9 ? value : 1; });
+    const Matrix left(
+        3, 70, [&](size_t row, size_t column) { return row == 1 && column == 9 ? value : 1; });
     Matrix product(3, 3, [](size_t, size_t) { return 0; });
-    this->multiply_matrices(list_integer_kernels().back(), left, left.transpose(), product, ProductMode::kAssign);
+    this->multiply_matrices(list_integer_kernels().back(), left, left.transpose(), product,
+                            ProductMode::kAssign);
     for (size_t offset = 0; offset < product.values.size(); ++offset)
       EXPECT_EQ(std::isfinite(product.values[offset]), offset / 3 != 1 && offset % 3 != 1) << value;
   }
