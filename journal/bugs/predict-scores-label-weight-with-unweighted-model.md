@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients
-- **Test:** `tests/cluster/input/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_of_one_label_are_no_features_for_a_model_without_weights`
-- **Known issue:** For a model without weights, `predict` scores `label:weight` as a feature if a file's first 16 KiB have only one label or one weight. Pass `--weight-column label`.
+- **Test:** `tests/cluster/input/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_of_one_label_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_of_one_label_are_no_features_for_a_released_model`
+- **Known issue:** For a model without weights from before 0.5.0, `predict` scores `label:weight` as a feature if a file's first 16 KiB have only one label or one weight. Pass `--weight-column label`.
 
 1,261 of 5,000 predictions were wrong, because `1:3` was read as the feature 1. [The detection](predict-libsvm-weights.md) ran only for a model with weights.
 
@@ -19,4 +19,11 @@ No fix is possible: for a model with the features 1 and 2, `1:3 2:1` is both a l
 
 **Fix in 0.5.0:** rows whose labels and weights vary require `--weight-column label` or `--unlabeled`, unless [one reading is excluded](../review-of-input-0.5.0.md).
 
-**Open:** rows with one label or one weight are read as the schema says, without weights. They have the bytes of dense or one-hot unlabeled rows, so no fix exists.
+Rows with one label or one weight have the bytes of dense or one-hot unlabeled rows, so the file alone cannot decide. The model now can: it stores how often every
+sampled training row had the indexes 0 and 1. Rows that reach this count only with their first token are unlabeled. In any other such file, the first row whose two
+readings have different predictions is refused, wherever it lies.
+
+**Cost in 0.5.0:** sparse unlabeled rows whose first 16 KiB all start with the index 0 or 1, such as the single row `1:1 5:1`, need `--unlabeled`.
+
+**Open:** a released model lacks the count until a warm start. For it, `1:3 2:1` as a dense row and as a click of weight 3 are the same bytes beside the same model. A refusal
+would stop the dense files that its release scores correctly, so it keeps that release's reading.

@@ -111,8 +111,8 @@ def read_examples(data: Locations, model: Model | None = None, *, row_count: int
     may be absent, and labels is unspecified. The other arguments are the input options of
     `spotps predict`; names are a sequence, or one string with commas.
     """
-    if quoting not in ("", "double", "backslash", "none"):
-        raise ValueError(f"quoting is {quoting!r}; expected 'double', 'backslash' or 'none'")
+    if quoting not in ("", "double", "backslash", "r", "none"):
+        raise ValueError(f"quoting is {quoting!r}; expected 'double', 'backslash', 'r' or 'none'")
     schema = {
         "quoting": f"QUOTING_{quoting.upper() or 'DETECT'}", "multiline_rows": multiline_rows,
         "has_plain_directories": plain_directories,

@@ -116,6 +116,7 @@ void add_weight_options(CLI::App& command, pb::InputSchema& schema) {
 void add_syntax_options(CLI::App& command, pb::InputSchema& schema) {
   static const std::map<std::string, pb::Quoting> kQuotings = {{"double", pb::QUOTING_DOUBLE},
                                                                {"backslash", pb::QUOTING_BACKSLASH},
+                                                               {"r", pb::QUOTING_R},
                                                                {"none", pb::QUOTING_NONE}};
   command
       .add_option_function<std::vector<std::string>>(
@@ -220,7 +221,7 @@ CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options) {
   command
       .add_flag_callback(
           "--plain-directories", [&options] { options.schema.set_has_plain_directories(true); },
-          "Partitions whose parent may not be listed are in no Delta Lake or Iceberg table")
+          "Directories whose parent may not be listed are in no Delta Lake or Iceberg table")
       ->group(kGroup);
   add_column_options(command, options.schema);
   add_weight_options(command, options.schema);

@@ -28,6 +28,7 @@ const Choices<pb::InputFormat> kFormats = {
     {"csv", pb::FORMAT_CSV}, {"criteo", pb::FORMAT_CRITEO}, {"libsvm", pb::FORMAT_LIBSVM}};
 const Choices<pb::Quoting> kQuotings = {{"double", pb::QUOTING_DOUBLE},
                                         {"backslash", pb::QUOTING_BACKSLASH},
+                                        {"r", pb::QUOTING_R},
                                         {"none", pb::QUOTING_NONE}};
 const Choices<pb::SampledQuotes> kSampledQuotes = {{"unknown", pb::QUOTES_UNKNOWN},
                                                    {"literal", pb::QUOTES_LITERAL},

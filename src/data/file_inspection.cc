@@ -71,7 +71,7 @@ Status check_table_roots(const pb::InputSchema& schema, std::vector<Candidate>& 
     if (!file.unlisted_table_root().empty() && file.format() == pb::FORMAT_PARQUET &&
         !schema.has_plain_directories()) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "{} is in a partition of {}, which may not be listed. A Delta Lake or "
+                        "{} is below {}, which may not be listed. A Delta Lake or "
                         "Iceberg table there would include deleted rows; allow the listing, or "
                         "pass --plain-directories if it is no such table",
                         file.location(), file.unlisted_table_root());

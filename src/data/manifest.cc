@@ -60,6 +60,7 @@ struct SampleTotals {
   double weight_sum = 0;
   LabelGroupingTest grouping_test;
   uint32_t field_count = 0;
+  uint32_t min_label_index_count = UINT32_MAX;
   bool has_values = false;
   bool lacks_fields = false;
   FieldCoverage coverage;
@@ -94,6 +95,11 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest,
       totals.label_sum += weight * batch.labels[row];
       totals.weight_sum += weight;
       totals.grouping_test.add_label(batch.labels[row]);
+      totals.min_label_index_count =
+          std::min<uint32_t>(totals.min_label_index_count,
+                             std::count_if(batch.keys.begin() + batch.row_offsets[row],
+                                           batch.keys.begin() + batch.row_offsets[row + 1],
+                                           [](uint64_t key) { return key <= 1; }));
     }
     return Status();
   };
@@ -143,6 +149,9 @@ Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
     manifest.set_field_count(
         std::max({1U, totals.field_count, count_schema_fields(manifest.schema())}));
   manifest.set_has_values(totals.has_values);
+  if (manifest.schema().format() == pb::FORMAT_LIBSVM) {
+    manifest.set_min_label_index_count(totals.min_label_index_count);
+  }
   return totals.coverage;
 }
 

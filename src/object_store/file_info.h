@@ -22,7 +22,7 @@ struct FileInfo {
   uint64_t byte_count = 0;
   std::string version;  // The modification time or the ETag.
   ContentFingerprint fingerprint;
-  // Of a listed partition's file: the directory above it, if that may hide a table's log.
+  // Of a listed file: see find_hidden_table_root.
   std::string unlisted_table_root = {};
 };
 

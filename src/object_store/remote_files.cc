@@ -225,8 +225,8 @@ Result<std::vector<FileInfo>> list_s3_files(const std::string& url, const RetryP
   S3MarkerLookup markers(prefix, *listing, retry);
   RETURN_IF_ERROR(check_files_are_not_in_tables(locations, markers));
   for (FileInfo& file : files) {
-    const std::string root = find_partition_root(file.location);
-    if (markers.is_denied(root + kDeltaLogDirectory)) file.unlisted_table_root = root;
+    file.unlisted_table_root = find_hidden_table_root(
+        file.location, [&](const std::string& directory) { return markers.is_denied(directory); });
   }
   std::ranges::sort(files, precedes_in_name_order, &FileInfo::location);
   return files;

@@ -11,6 +11,7 @@
 namespace spotps::object_store {
 namespace {
 
+constexpr const char* kDeltaLogDirectory = "_delta_log/";
 constexpr const char* kIcebergHintName = "version-hint.text";
 
 Status make_table_error(const std::string& directory, std::string_view format,
@@ -135,12 +136,19 @@ Status check_databricks_commits(const std::string& directory,
 
 }  // namespace
 
-std::string find_partition_root(const std::string& location) {
+std::string find_hidden_table_root(const std::string& location,
+                                   absl::FunctionRef<bool(const std::string&)> is_denied) {
   size_t end = location.rfind('/');
   while (end > 0 && location.find('=', location.rfind('/', end - 1)) < end) {
     end = location.rfind('/', end - 1);
   }
-  return location.substr(0, end + 1);
+  std::string root = location.substr(0, end + 1);
+  if (is_denied(root + kDeltaLogDirectory)) return root;
+  for (end = 0; (end = location.find("/data/", end + 1)) != std::string::npos;) {
+    root = location.substr(0, end + 1);
+    if (is_denied(root + "metadata/")) return root;
+  }
+  return "";
 }
 
 Status check_files_are_not_in_tables(const std::vector<std::string>& locations,

@@ -1,13 +1,13 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string>
 #include <vector>
 
 #include "base/errors.h"
 
 namespace spotps::object_store {
-
-inline constexpr const char* kDeltaLogDirectory = "_delta_log/";
 
 // Looks up the entries that identify a table format. Directories end with a slash. One that is
 // absent, or that this process may not list, is empty.
@@ -27,8 +27,11 @@ class MarkerLookup {
       const std::vector<std::string>& usual_names) = 0;
 };
 
-// Returns the directory above the innermost NAME=VALUE directories of a file, or its own directory.
-std::string find_partition_root(const std::string& location);
+// Returns the root of a table that the file would belong to, if is_denied holds for the directory
+// of that table's log, and otherwise "". Such a root is above NAME=VALUE directories, or above
+// data/.
+std::string find_hidden_table_root(const std::string& location,
+                                   absl::FunctionRef<bool(const std::string&)> is_denied);
 
 // Returns kInvalidArgument if one of the files, which are absolute paths or s3:// URLs, belongs to
 // a Delta Lake, Hudi or Iceberg table, or if Databricks has not committed it or has replaced it.

@@ -157,6 +157,7 @@ pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
   schema.clear_ignored_columns();
   schema.clear_unused_columns();
   schema.clear_multiline_rows();
+  schema.clear_min_label_index_count();
   schema.clear_negative_sampling_rate();
   schema.clear_validation_negative_sampling_rate();
   return schema;

@@ -28,6 +28,10 @@ size_t find_closing_quote(std::string_view text, size_t opening_index, QuoteSynt
     return kNotFound;
   }
   size_t index = text.find('"', opening_index + 1);
+  if (syntax == QuoteSyntax::kQuoteEscape) {
+    while (index != kNotFound && text[index - 1] == '\\') index = text.find('"', index + 1);
+    return index;
+  }
   while (index != kNotFound && index + 1 < text.size() && text[index + 1] == '"') {
     index = text.find('"', index + 2);
   }
@@ -49,6 +53,7 @@ size_t find_unquoted_newline(std::string_view text, char separator, QuoteSyntax 
 
 QuoteSyntax get_quote_syntax(pb::Quoting quoting) {
   if (quoting == pb::QUOTING_NONE) return QuoteSyntax::kNone;
+  if (quoting == pb::QUOTING_R) return QuoteSyntax::kQuoteEscape;
   return quoting == pb::QUOTING_BACKSLASH ? QuoteSyntax::kBackslash : QuoteSyntax::kDouble;
 }
 
@@ -63,6 +68,15 @@ size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting) 
     return line_end;
   }
   return find_unquoted_newline(text, separator, get_quote_syntax(quoting));
+}
+
+bool is_quoted_cell(std::string_view cell, std::string_view row) {
+  // The text of a cell with an escape is a copy.
+  if (std::less()(cell.data(), row.data()) || !std::less()(cell.data(), row.data() + row.size())) {
+    return true;
+  }
+  const std::string_view prefix = row.substr(0, cell.data() - row.data());
+  return prefix.substr(0, prefix.find_last_not_of(' ') + 1).ends_with('"');
 }
 
 Status CellSplitter::split_row(std::string_view row, QuoteSyntax syntax) {
@@ -117,12 +131,14 @@ Status CellSplitter::make_quote_error(bool is_closed) const {
 }
 
 std::string_view CellSplitter::unescape_quotes(std::string_view text, QuoteSyntax syntax) {
-  const char escape = has_backslash_escapes(syntax) ? '\\' : '"';
+  const char escape =
+      has_backslash_escapes(syntax) || syntax == QuoteSyntax::kQuoteEscape ? '\\' : '"';
   if (text.find(escape) == kNotFound) return text;
   const size_t begin = unescaped_text_.size();
   for (size_t index = 0; index < text.size(); ++index) {
-    index += text[index] == escape && index + 1 < text.size() &&
-             (text[index + 1] == '"' || text[index + 1] == escape);
+    index +=
+        text[index] == escape && index + 1 < text.size() &&
+        (text[index + 1] == '"' || (text[index + 1] == escape && has_backslash_escapes(syntax)));
     unescaped_text_.push_back(text[index]);
   }
   return std::string_view(unescaped_text_).substr(begin);

@@ -16,6 +16,7 @@ enum class QuoteSyntax {
   kDouble,           // RFC 4180: "" within a quoted cell is a quote.
   kBackslash,        // Spark: \" is a quote, and \\ is a backslash.
   kStrictBackslash,  // As kBackslash, but any other backslash in a quoted cell is an error.
+  kQuoteEscape,      // R's write.table: \" is a quote, and any other backslash is ordinary text.
   kLenient,          // As kDouble, but a cell that is not quoted properly is literal text.
   kNone,             // Every cell is literal text.
 };
@@ -31,6 +32,9 @@ inline bool has_escaped_quote(std::string_view row) {
 // Returns the index of the first newline in text that is outside quoted cells, or npos. text must
 // start at the start of a row.
 size_t find_row_end(std::string_view text, char separator, pb::Quoting quoting);
+
+// Requires a cell of row from a CellSplitter, which is not empty.
+bool is_quoted_cell(std::string_view cell, std::string_view row);
 
 class CellSplitter {
  public:

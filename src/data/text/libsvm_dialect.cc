@@ -101,48 +101,75 @@ bool contradicts_first_feature(const Tokens& tokens, const pb::InputSchema& sche
          find_feature(tokens, "1").empty();
 }
 
+// Whether the row has the indexes 0 and 1 as often as every training row only with its first token.
+bool needs_first_feature(const Tokens& tokens, const pb::InputSchema& schema) {
+  const auto has_label_index = [](std::string_view token) {
+    return parse_feature_index(get_head(token)).value_or(UINT64_MAX) <= 1;
+  };
+  return absl::c_count_if(std::span(tokens).subspan(1), has_label_index) <
+         schema.min_label_index_count();
+}
+
+// With labels, exactly the non-clicks of such rows would have the feature 1.
+bool has_one_index_1(const Tokens& tokens) {
+  return std::ranges::count(tokens, "1", get_head) == 1;
+}
+
 // Returns whether rows that need no labels start with LABEL:WEIGHT, which also has the form of a
-// feature. See journal/review-of-input-0.5.0.md.
-Result<bool> resolve_ignored_weights(const std::vector<Tokens>& rows, const pb::InputSchema& schema,
-                                     pb::FeatureSyntax syntax) {
-  if (schema.row_start() != pb::ROW_START_UNDECLARED) {
-    return schema.row_start() == pb::ROW_START_LABEL_WEIGHT;
-  }
+// feature; ROW_START_UNDECLARED if each row has to tell. See journal/review-of-input-0.5.0.md.
+Result<pb::RowStart> resolve_row_start(const std::vector<Tokens>& rows,
+                                       const pb::InputSchema& schema, pb::FeatureSyntax syntax) {
+  constexpr pb::RowStart kLabel = pb::ROW_START_LABEL_WEIGHT;
+  constexpr pb::RowStart kFeature = pb::ROW_START_FEATURE;
+  if (schema.row_start() != pb::ROW_START_UNDECLARED) return schema.row_start();
   const bool has_weights = !schema.weight_column().empty();
   const pb::LabelType label_type =
       has_weights && schema.has_real_labels() ? pb::LABEL_REAL : pb::LABEL_BINARY;
   const auto row = absl::c_find_if(rows, [](const Tokens& tokens) { return has_colon(tokens[0]); });
-  if (row == rows.end()) return has_weights;
-  if (!absl::c_all_of(rows, std::bind_front(may_start_with_label, label_type))) return false;
-  if (!absl::c_all_of(rows, std::bind_front(may_start_with_feature, syntax))) return true;
+  if (row == rows.end()) return has_weights ? kLabel : kFeature;
+  if (!absl::c_all_of(rows, std::bind_front(may_start_with_label, label_type))) return kFeature;
+  if (!absl::c_all_of(rows, std::bind_front(may_start_with_feature, syntax))) return kLabel;
   const bool has_inferred_weights = infer_label_weights(rows, label_type);
-  // With labels, exactly the non-clicks of such rows would have the feature 1.
-  const auto has_one_index_1 = [](const Tokens& tokens) {
-    return std::ranges::count(tokens, "1", get_head) == 1;
-  };
-  if (!has_weights && (!has_inferred_weights || absl::c_all_of(rows, has_one_index_1)))
-    return false;
+  if (!has_weights && schema.has_min_label_index_count()) {
+    if (absl::c_all_of(rows,
+                       [&](const Tokens& tokens) { return needs_first_feature(tokens, schema); })) {
+      return kFeature;
+    }
+    if (!has_inferred_weights) return pb::ROW_START_UNDECLARED;
+  } else if (!has_weights && (!has_inferred_weights || absl::c_all_of(rows, has_one_index_1))) {
+    return kFeature;  // As the release that trained the model does.
+  }
   // Without its first token, such a row has the same prediction, or no longer repeats an index.
   const auto has_redundant_start = [&](const Tokens& tokens) {
     return has_unknown_first_index(tokens, schema) ||
            !find_feature(tokens, get_head(tokens[0])).empty();
   };
-  if (absl::c_all_of(rows, has_redundant_start)) return true;
+  if (absl::c_all_of(rows, has_redundant_start)) return kLabel;
   if (has_inferred_weights &&
       (label_type == pb::LABEL_REAL ? absl::c_all_of(rows, has_binary_features)
                                     : absl::c_any_of(rows, [&](const Tokens& tokens) {
                                         return contradicts_first_feature(tokens, schema);
                                       }))) {
-    return true;
+    return kLabel;
   }
+  return make_row_start_error(row->front());
+}
+
+}  // namespace
+
+Status make_row_start_error(std::string_view token) {
   return make_error(
       ErrorCode::kInvalidArgument,
       "the row starts with {}, which may be LABEL:WEIGHT (pass --weight-column {}) or "
       "a feature (pass --unlabeled, or start every row with the label 0)",
-      quote_text(row->front()), kLibsvmWeightColumn);
+      quote_text(token), kLibsvmWeightColumn);
 }
 
-}  // namespace
+bool has_two_predictions(std::string_view first_token, const pb::InputSchema& schema) {
+  const Tokens tokens = {first_token};
+  return has_colon(first_token) && may_start_with_label(pb::LABEL_BINARY, tokens) &&
+         !has_unknown_first_index(tokens, schema);
+}
 
 bool is_libsvm_row(std::string_view row) {
   const Tokens tokens = split_tokens(row);
@@ -162,11 +189,15 @@ Status detect_libsvm_dialect(std::span<const std::string_view> lines, const pb::
     if (Tokens tokens = split_tokens(line); !tokens.empty()) rows.push_back(std::move(tokens));
   }
   layout.set_feature_syntax(detect_feature_syntax(rows));
-  ASSIGN_OR_RETURN(const bool has_label_weights,
-                   label_type == pb::LABEL_IGNORED
-                       ? resolve_ignored_weights(rows, schema, layout.feature_syntax())
-                       : !schema.weight_column().empty() || infer_label_weights(rows, label_type));
-  layout.set_has_label_weights(has_label_weights);
+  if (label_type == pb::LABEL_IGNORED) {
+    ASSIGN_OR_RETURN(const pb::RowStart start,
+                     resolve_row_start(rows, schema, layout.feature_syntax()));
+    layout.set_has_label_weights(start == pb::ROW_START_LABEL_WEIGHT);
+    layout.set_has_undecided_start(start == pb::ROW_START_UNDECLARED);
+  } else {
+    layout.set_has_label_weights(!schema.weight_column().empty() ||
+                                 infer_label_weights(rows, label_type));
+  }
   layout.set_has_label(
       label_type != pb::LABEL_IGNORED || layout.has_label_weights() || rows.empty() ||
       !absl::c_all_of(rows, [](const Tokens& tokens) { return has_colon(tokens[0]); }));

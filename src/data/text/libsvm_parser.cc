@@ -5,6 +5,7 @@
 
 #include "data/features/cell_text.h"
 #include "data/features/format_rules.h"
+#include "data/text/libsvm_dialect.h"
 #include "data/text/row_parser.h"
 #include "data/text/separator_scan.h"
 #include "data/text/tokens.h"
@@ -73,7 +74,9 @@ class LibsvmParser final : public RowParser {
         label_type_(label_type),
         reserves_intercept_key_(schema.reserves_intercept_key()),
         max_value_(schema.reading_version() == 0 ? std::numeric_limits<float>::max()
-                                                 : kMaxFeatureValue) {}
+                                                 : kMaxFeatureValue) {
+    if (layout.has_undecided_start()) undecided_schema_ = schema;
+  }
 
   Status parse_row(std::string_view row, BatchBuilder& builder) override {
     const size_t comment_index = row.find('#');
@@ -84,6 +87,9 @@ class LibsvmParser final : public RowParser {
       return {};
     std::string_view features = row;
     std::string_view label_text = take_token(features);
+    if (undecided_schema_ && has_two_predictions(label_text, *undecided_schema_)) {
+      return make_row_start_error(label_text);
+    }
     ASSIGN_OR_RETURN(const float weight, take_weight(label_text));
     // An ignored label must still be valid, or text of another format would pass as rows.
     if (is_ignored && !parse_number(label_text) && !find_boolean_spelling(label_text)) {
@@ -200,6 +206,7 @@ class LibsvmParser final : public RowParser {
   pb::LabelType label_type_;
   bool reserves_intercept_key_;
   float max_value_;
+  std::optional<pb::InputSchema> undecided_schema_;  // Set with layout_.has_undecided_start.
 };
 
 }  // namespace

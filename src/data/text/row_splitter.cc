@@ -1,5 +1,7 @@
 #include "data/text/row_splitter.h"
 
+#include <absl/strings/ascii.h>
+
 #include <utility>
 
 #include "data/features/cell_text.h"
@@ -24,12 +26,10 @@ bool has_only_padded_separators(std::string_view line, char separator) {
          !has_unpadded_separator(line, separator);
 }
 
-// Whether an unquoted cell of row has a quote, which no writer of quoted cells leaves. The text of
-// a quoted cell with a quote is unescaped, and so lies outside row.
+// Whether an unquoted cell of row has a quote, which no writer of quoted cells leaves.
 bool has_literal_quote(std::string_view row, std::span<const std::string_view> cells) {
   return std::ranges::any_of(cells, [&](std::string_view cell) {
-    return cell.find('"') != kNotFound && std::less_equal()(row.data(), cell.data()) &&
-           std::less()(cell.data(), row.data() + row.size());
+    return cell.find('"') != kNotFound && !is_quoted_cell(cell, row);
   });
 }
 
@@ -55,6 +55,7 @@ RowSplitter::RowSplitter(const pb::InputSchema& schema, const pb::TextLayout& la
       syntax_(get_quote_syntax(schema.quoting())),
       detects_syntax_(layout.version() > 0 && schema.quoting() == pb::QUOTING_DETECT),
       sampled_quotes_(detects_syntax_ ? schema.sampled_quotes() : pb::QUOTES_UNSET),
+      header_quotes_(layout.header_quotes()),
       has_decimal_comma_(schema.decimal_separator() == ","),
       has_trailing_separator_(layout.has_trailing_separator()) {
   const std::vector<Column> columns = make_columns(schema, layout);
@@ -103,30 +104,47 @@ Status RowSplitter::split_row(std::string_view row) {
 
 Status RowSplitter::resolve_backslashes(std::string_view row) {
   if (sampled_quotes_ == pb::QUOTES_UNSET) return {};
-  // Under RFC 4180's escapes, only a row that lacks them is in doubt: \" may be its only escape, as
-  // in R's write.table. Otherwise only a row that is valid RFC 4180 is.
+  // The syntaxes differ only in \\, and in the \" of a row that is valid RFC 4180.
   const bool is_double = has_first_syntax_;
-  if (is_double == (sampled_quotes_ == pb::QUOTES_DOUBLE) || row.find('\\') == kNotFound ||
+  if ((is_double && sampled_quotes_ == pb::QUOTES_DOUBLE) || row.find('\\') == kNotFound ||
       row.find('"') == kNotFound ||
       (row.find("\\\\") == kNotFound && !(is_double && has_escaped_quote(row)))) {
     return {};
   }
   const std::vector<std::string> first_cells(cells_.begin(), cells_.end());
   if (!try_syntax(row, QuoteSyntax::kStrictBackslash) || has_literal_quote(row, cells_)) {
-    return split_row(row);
+    // Spark writes no backslash that escapes nothing.
+    const bool is_from_r = !is_double && has_escaped_quote(row) &&
+                           try_syntax(row, QuoteSyntax::kQuoteEscape) && may_be_written_by_r(row);
+    return is_from_r ? Status() : split_row(row);
   }
-  const auto has_two_readings = [&](size_t index) {
-    if (index >= cells_.size()) return false;
-    return is_double ? cells_[index] != first_cells[index] : cells_[index].find('\\') != kNotFound;
+  const auto has_backslash = [&](size_t index) {
+    return index < cells_.size() && cells_[index].find('\\') != kNotFound &&
+           is_quoted_cell(cells_[index], row);
   };
-  if ((is_double && sampled_quotes_ == pb::QUOTES_BACKSLASH) ||
-      (cells_.size() == first_cells.size() &&
-       std::ranges::none_of(used_indexes_, has_two_readings))) {
-    return {};
-  }
+  const auto has_changed = [&](size_t index) {
+    return index < cells_.size() && cells_[index] != first_cells[index];
+  };
+  const bool prefers_backslash =
+      is_double ? sampled_quotes_ == pb::QUOTES_BACKSLASH : sampled_quotes_ != pb::QUOTES_DOUBLE;
+  const bool has_two_readings =
+      (std::ranges::any_of(used_indexes_, has_backslash) &&
+       (!prefers_backslash || may_be_written_by_r(row))) ||
+      (!prefers_backslash &&
+       (cells_.size() != first_cells.size() || std::ranges::any_of(used_indexes_, has_changed)));
+  if (!has_two_readings) return {};
   return {ErrorCode::kFailedPrecondition,
-          "a backslash in a quoted cell may be ordinary text (pass --quoting double) or an escape "
-          "(pass --quoting backslash)"};
+          "a backslash in a quoted cell may be ordinary text (pass --quoting double, or for R's "
+          "write.table --quoting r) or an escape (pass --quoting backslash)"};
+}
+
+// Requires the cells of row. R leaves only numbers, dates, NA and logical values unquoted.
+bool RowSplitter::may_be_written_by_r(std::string_view row) const {
+  if (header_quotes_ != pb::HEADER_ABSENT) return header_quotes_ == pb::HEADER_QUOTED;
+  return std::ranges::none_of(cells_, [&](std::string_view cell) {
+    return !cell.empty() && !is_quoted_cell(cell, row) && absl::ascii_isalpha(cell.front()) &&
+           !is_missing_number(cell) && cell != "Inf" && cell != "TRUE" && cell != "FALSE";
+  });
 }
 
 pb::SampledQuotes RowSplitter::classify_quotes(std::string_view row) {

@@ -58,12 +58,14 @@ class RowSplitter {
   bool try_syntax(std::string_view row, QuoteSyntax syntax);
   bool try_literal_quotes(std::string_view line);
   bool fit_cells();
+  bool may_be_written_by_r(std::string_view row) const;
 
   std::string separator_;
   CellSplitter splitter_;
   QuoteSyntax syntax_;
   bool detects_syntax_;
   pb::SampledQuotes sampled_quotes_;
+  pb::HeaderQuotes header_quotes_;
   bool has_decimal_comma_;
   bool accepts_unclosed_quotes_;
   bool has_trailing_separator_;

@@ -249,9 +249,18 @@ Status parse_table_header(const TextPrefix& prefix, pb::LabelType label_type,
   ASSIGN_OR_RETURN(const bool has_header, detect_header(rows.front(), schema));
   *layout.mutable_column_names() = has_header ? rows.front() : schema.headerless_columns();
   int column_count = layout.column_names_size();
+  const bool has_sampled_quotes =
+      schema.format() == pb::FORMAT_CSV && schema.sampled_quotes() != pb::QUOTES_UNSET;
+  if (has_sampled_quotes && !has_header) layout.set_header_quotes(pb::HEADER_ABSENT);
   if (has_header) {
-    RETURN_IF_ERROR(
-        CellSplitter(separator).split_row(prefix.get_row(), get_quote_syntax(schema.quoting())));
+    CellSplitter splitter(separator);
+    RETURN_IF_ERROR(splitter.split_row(prefix.get_row(), get_quote_syntax(schema.quoting())));
+    const auto is_quoted = [&](std::string_view name) {
+      return name.empty() || is_quoted_cell(name, prefix.get_row());
+    };
+    if (has_sampled_quotes && absl::c_all_of(splitter.get_cells(), is_quoted)) {
+      layout.set_header_quotes(pb::HEADER_QUOTED);
+    }
     header.data_offset = prefix.get_row_end_offset();
     rows.erase(rows.begin());
   } else if (column_count == 0) {

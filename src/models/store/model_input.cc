@@ -4,7 +4,12 @@ namespace spotps::models {
 
 pb::InputSchema get_model_schema(const pb::Workload& workload) {
   // Synthetic rows have the same keys in every format that `generate` writes.
-  return workload.manifest().has_synthetic() ? pb::InputSchema() : workload.manifest().schema();
+  const pb::Manifest& manifest = workload.manifest();
+  pb::InputSchema schema = manifest.has_synthetic() ? pb::InputSchema() : manifest.schema();
+  if (manifest.has_min_label_index_count()) {
+    schema.set_min_label_index_count(manifest.min_label_index_count());
+  }
+  return schema;
 }
 
 Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema,

@@ -46,7 +46,8 @@ def test_partition_of_a_delta_table_with_an_unlistable_root_is_refused(storage, 
     assert ("is a Delta Lake table" if may_read_log else "--plain-directories") in result.stderr
 
 
-@pytest.mark.parametrize("directory, options", [("day=1", ["--plain-directories"]), ("day1", [])])
+@pytest.mark.parametrize("directory, options", [
+    ("day=1", ["--plain-directories"]), ("day1", []), ("data/day1", ["--plain-directories"])])
 def test_plain_directory_with_an_unlistable_parent_is_read(storage, tmp_path, directory, options):
     storage.put_object(f"/bucket/table/{directory}/part", make_parquet_rows(tmp_path))
     storage.select_request_fault = lambda request: None if "day" in request.path else "deny"
@@ -55,15 +56,13 @@ def test_plain_directory_with_an_unlistable_parent_is_read(storage, tmp_path, di
     assert "wrote 10 rows" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/delta-table-with-unlistable-root.md")
 def test_iceberg_data_without_readable_metadata_is_refused(storage, tmp_path):
     storage.put_object("/bucket/table/metadata/00001-5d1c.metadata.json", b"{}")
     storage.put_object("/bucket/table/data/part", make_parquet_rows(tmp_path))
     storage.select_request_fault = lambda request: "deny" if "metadata" in request.path else None
     result = run_spotps("convert", "--data", "s3://bucket/table/data/", "--output",
                         tmp_path / "out", check=False)
-    assert result.returncode == 1
+    assert result.returncode == 1 and "--plain-directories" in result.stderr
 
 
 @pytest.mark.parametrize("marker, expected_text", [

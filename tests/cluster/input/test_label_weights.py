@@ -1,5 +1,6 @@
 """predict with a model that was trained on LIBSVM rows that start with LABEL:WEIGHT."""
 
+import json
 import random
 
 import pytest
@@ -113,7 +114,27 @@ def test_weights_are_no_features_for_a_model_without_weights(tmp_path):
     assert predict_rows(["1:3 3:1", "0:2 2:1"], "--unlabeled").stdout == \
         predict_rows(["0 1:3 3:1", "0 0:2 2:1"]).stdout != ""
     for rows in [["1:3 3:1", "1:2 2:1"], ["0:3 1:2", "1:2 2:1"], ["0:1 3:1", "1:1 2:1"]]:
-        assert predict_rows(rows).stdout == predict_rows(f"0 {row}" for row in rows).stdout != ""
+        assert "may be LABEL:WEIGHT" in predict_rows(rows).stderr
+        assert predict_rows(rows, "--unlabeled").stdout == \
+            predict_rows(f"0 {row}" for row in rows).stdout != ""
+    # The model lacks the index 0, so only a row that starts with 1 has two predictions.
+    rows = ["0:10 2:1"] * 5000
+    assert predict_rows(rows).stdout == predict_rows(["0 2:1"] * 5000).stdout != ""
+    assert "score.svm:5001: the row starts with" in predict_rows([*rows, "1:1 2:1"]).stderr
+
+
+@pytest.mark.parametrize("heads", [["1:0.5", "1:0.7"], ["0:0.5 1:2", "0:0.7 1:3"], ["0:1", "1:1"]],
+                         ids=["dense", "dense-from-0", "one-hot"])
+def test_first_feature_that_every_training_row_has_needs_no_option(tmp_path, heads):
+    rows = [f"{heads[index % 2]} 2:{index % 3 + 1}" for index in range(1000)]
+    model = train_on_text(tmp_path, "".join(f"{int(index % 4 == 1)} {row}\n"
+                                            for index, row in enumerate(rows)))
+    for selection in [rows[:1], rows]:
+        actual, expected = (
+            run_spotps("predict", "--model", model, "--data",
+                       write_rows(tmp_path / "score.svm", [label + row for row in selection]))
+            for label in ("", "0 "))
+        assert actual.stdout == expected.stdout
 
 
 def test_weights_without_evidence_are_no_features_for_a_model_without_weights(tmp_path):
@@ -153,10 +174,21 @@ def test_repeated_first_index_is_no_label_for_a_model_with_weights(tmp_path):
     assert "may be LABEL:WEIGHT" in actual.stderr or actual.stdout == expected.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/predict-scores-label-weight-with-unweighted-model.md")
 def test_weights_of_one_label_are_no_features_for_a_model_without_weights(tmp_path):
     model = train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500)
+    actual, expected = (
+        run_spotps("predict", "--model", model, "--data", write_rows(tmp_path / "score.svm", rows),
+                   check=False) for rows in (["0:3 2:1", "0:2 2:1"], ["0 2:1"] * 2))
+    assert "may be LABEL:WEIGHT" in actual.stderr or actual.stdout == expected.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/predict-scores-label-weight-with-unweighted-model.md")
+def test_weights_of_one_label_are_no_features_for_a_released_model(tmp_path):
+    model = train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500)
+    metadata = json.loads((model / "model.json").read_text())
+    del metadata["checksum"], metadata["input_schema"]["min_label_index_count"]
+    (model / "model.json").write_text(json.dumps(metadata))
     actual, expected = (
         run_spotps("predict", "--model", model, "--data", write_rows(tmp_path / "score.svm", rows),
                    check=False) for rows in (["0:3 2:1", "0:2 2:1"], ["0 2:1"] * 2))

@@ -56,11 +56,31 @@ def test_backslash_between_stray_quotes_does_not_join_labeled_rows(tmp_path):
     assert read_keys(path) == read_keys(path, quoting="none")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/write-table-backslashes-have-two-keys.md")
 def test_backslashes_of_write_table_have_one_key(tmp_path):
     path = tmp_path / "rows.tsv"
     path.write_text('"label"\t"path"\t"size"\n1\t"\\\\srv\\share"\t"55\\" tv"\n'
                     '0\t"\\\\srv\\share"\t"tv"\n')
     first_key, second_key = read_keys(path, ignore_columns="size")
     assert first_key == second_key
+
+
+@pytest.mark.parametrize("header, options", [('"label","path","size"\n', {}),
+                                             ("", {"columns": "label,path,size"})])
+@pytest.mark.parametrize("size", ['"55\\" tv"', '"tv"'])
+def test_row_that_spark_and_write_table_both_write_needs_an_option(tmp_path, header, options, size):
+    path = tmp_path / "rows.csv"
+    path.write_text(f'{header}1,"a\\\\b",{size}\n0,"c","27\\" tv"\n')
+    with pytest.raises(ValueError, match="--quoting r"):
+        read_keys(path, **options)
+    for quoting, cell in [("r", "a\\\\b"), ("backslash", "a\\b")]:
+        (tmp_path / "plain.csv").write_text(f"label,path\n1,{cell}\n0,c\n")
+        assert read_keys(path, quoting=quoting, ignore_columns="size", **options) == \
+            read_keys(tmp_path / "plain.csv")
+
+
+@pytest.mark.parametrize("header, site, options", [("label,path,site\n", "7", {}),
+                                                   ("", "x", {"columns": "label,path,site"})])
+def test_unquoted_text_rules_out_write_table(tmp_path, header, site, options):
+    path = tmp_path / "rows.csv"
+    path.write_text(f'{header}1,"a\\\\b 55\\" tv",{site}\n')
+    assert read_keys(path, **options) == read_keys(path, quoting="backslash", **options)
