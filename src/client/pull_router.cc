@@ -132,8 +132,9 @@ void PullRouter::handle_reply(Batch batch, base::Duration latency, const Status&
     offset += pull.reads[index].value_bytes;
     if (!reply.is_retained()) continue;
     pull.result.retained_reads.resize(channels_.get_shard_map().shards_size());
-    pull.result.retained_reads[pull.reads[index].shard] = {*batch.server_id,
-                                                           pull.reads[index].slice};
+    RetainedRead& retained = pull.result.retained_reads[pull.reads[index].shard];
+    if (retained.server_id != *batch.server_id) retained = {*batch.server_id};
+    retained.slices.push_back(pull.reads[index].slice);
   }
   pull.result.progress = std::min(pull.result.progress, reply.progress());
   pull.result.max_log_index = std::max(pull.result.max_log_index, reply.max_log_index());

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/slice.h"
-
 namespace spotps::client {
 namespace {
 
@@ -97,7 +95,7 @@ void PushTracker::stage_push(Push& push) {
   std::vector<Stage> stages = group_slices_by_server(push);
   push.retained_reads.clear();
   for (protocol::ServerId server_id = 0; server_id < stages.size(); ++server_id) {
-    if (stages[server_id].payload_parts.empty()) continue;
+    if (stages[server_id].parts.empty()) continue;
     send_stage(push, server_id, std::move(stages[server_id]), /*retry_count=*/0);
   }
 }
@@ -107,15 +105,15 @@ void PushTracker::send_stage(Push& push, protocol::ServerId server_id, Stage sta
   const protocol::AttemptId attempt_id = push.commit.attempt_id();
   ServerChannels::Request request{
       .server_id = server_id,
-      .payload_parts = std::move(stage.payload_parts),
+      .payload_parts = std::move(stage.parts),
       .retry_count = retry_count,
       .handler = [=, this](const Status& status, const pb::Message& reply, const base::Buffer&) {
         handle_stage_reply(attempt_id, server_id, retry_count, status, reply.stage_reply());
       }};
   request.message.mutable_stage_request()->set_attempt_id(attempt_id);
   request.message.mutable_stage_request()->set_map_version(push.commit.map_version());
-  request.message.mutable_stage_request()->mutable_keyless_shards()->Add(
-      stage.keyless_shards.begin(), stage.keyless_shards.end());
+  request.message.mutable_stage_request()->mutable_keyless_blocks()->Add(
+      stage.keyless_blocks.begin(), stage.keyless_blocks.end());
   push.stage_requests[server_id] = channels_.send_request(std::move(request));
 }
 
@@ -144,16 +142,12 @@ std::vector<PushTracker::Stage> PushTracker::group_slices_by_server(const Push& 
   std::vector<Stage> stages(map.servers_size());
   for (int shard = 0; shard < map.shards_size(); ++shard) {
     for (const pb::ShardMap::Replica& replica : map.shards(shard).replicas()) {
-      Stage& stage = stages[replica.server_id()];
-      const RetainedRead* const read =
-          push.retained_reads.empty() ? nullptr : &push.retained_reads[shard];
-      if (read != nullptr && read->server_id == replica.server_id() && !read->slice.empty() &&
-          protocol::have_same_keys(read->slice, push.slices[shard])) {
-        protocol::omit_keys(push.slices[shard], stage.payload_parts);
-        stage.keyless_shards.push_back(shard);
-      } else {
-        stage.payload_parts.push_back(push.slices[shard]);
+      std::span<const base::Buffer> pulled_slices;
+      if (!push.retained_reads.empty() &&
+          push.retained_reads[shard].server_id == replica.server_id()) {
+        pulled_slices = push.retained_reads[shard].slices;
       }
+      stages[replica.server_id()].append_slice(push.slices[shard], pulled_slices);
     }
   }
   return stages;

@@ -8,6 +8,7 @@
 #include "client/coordinator_link.h"
 #include "client/server_channels.h"
 #include "client/shard_read.h"
+#include "protocol/slice.h"
 #include "spotps/unit.h"
 
 namespace spotps::client {
@@ -65,11 +66,7 @@ class PushTracker {
     base::TimePoint commit_time;
   };
 
-  // One server's part of a push.
-  struct Stage {
-    std::vector<base::Buffer> payload_parts;
-    std::vector<protocol::ShardId> keyless_shards;
-  };
+  using Stage = protocol::AbridgedPayload;  // One server's part of a push.
 
   void stage_push(Push& push);
   void send_stage(Push& push, protocol::ServerId server_id, Stage stage, uint32_t retry_count);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <limits>
 #include <vector>
@@ -16,10 +18,10 @@ struct ShardRead {
   size_t value_bytes = 0;  // The size of its answer.
 };
 
-// A slice of a pull whose keys a server has kept.
+// One shard's slices of a pull, whose keys a server has kept.
 struct RetainedRead {
   protocol::ServerId server_id = 0;
-  base::Buffer slice;  // Empty if there is none.
+  absl::InlinedVector<base::Buffer, 2> slices;
 };
 
 struct PulledValues {

@@ -55,10 +55,9 @@ void post_result(base::Executor& executor, Callback callback, Value value) {
 
 // Returns whether servers should keep the keys of reads, so that a push of the same keys omits
 // them.
-bool is_worth_retaining(const std::vector<ShardRead>& reads) {
-  constexpr size_t kMinSliceBytes = 512;
-  return reads.front().slice.size() >= kMinSliceBytes &&
-         std::ranges::adjacent_find(reads, std::greater_equal(), &ShardRead::shard) == reads.end();
+bool is_worth_retaining(const std::vector<ShardRead>& reads, size_t min_slice_bytes) {
+  return std::ranges::any_of(
+      reads, [&](const ShardRead& read) { return read.slice.size() >= min_slice_bytes; });
 }
 
 }  // namespace
@@ -154,8 +153,8 @@ void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> 
   Attempt& attempt = entry->second;
   if (attempt.pull_count++ == 0) set_phase(attempt, pb::ATTEMPT_PULLING);
   notify_event(attempt, AttemptEvent::kPullStarted);
-  const bool is_retaining =
-      is_worth_retaining(reads) && !std::exchange(attempt.has_retaining_pull, true);
+  const bool is_retaining = is_worth_retaining(reads, options_.min_retained_slice_bytes) &&
+                            !std::exchange(attempt.has_retaining_pull, true);
   pull_router_.start_pull(
       attempt.grant.unit.clock, min_pull_log_index_, is_retaining ? attempt_id : 0,
       std::move(reads),

@@ -173,24 +173,77 @@ Status describe_invalid_keys(const Block& block, ShardId shard, uint32_t shard_c
                     shard);
 }
 
-// Moves one slice without keys from the front of input to parts, with the keys of pulled.
-Status restore_slice(const Slice& pulled, std::span<const std::byte>& input,
-                     std::vector<std::span<const std::byte>>& parts) {
-  parts.push_back(input.first(sizeof(SliceHeader)));
-  input = input.subspan(sizeof(SliceHeader));
-  for (const Block& source : pulled.blocks) {
-    ASSIGN_OR_RETURN(const BlockHeader header, decode_block_header(input));
-    if (get_value_bytes(header) > input.size() - sizeof(BlockHeader)) {
-      return make_error(ErrorCode::kDataLoss, "the values of shard {} are truncated to {} bytes",
-                        pulled.shard, input.size());
-    }
-    parts.push_back(input.first(sizeof(BlockHeader)));
-    parts.emplace_back(source.keys, get_key_bytes(source));
-    parts.push_back(input.subspan(sizeof(BlockHeader), get_value_bytes(header)));
-    input = input.subspan(sizeof(BlockHeader) + get_value_bytes(header));
+// Calls visit(block, its offset) for each block of a well-formed slice.
+template <typename Visit>
+void for_each_block(const base::Buffer& slice, Visit visit) {
+  for (size_t offset = sizeof(SliceHeader); offset < slice.size();) {
+    const Block block = view_block(slice.data() + offset);
+    visit(block, offset);
+    offset += get_block_bytes(block);
   }
-  return {};
 }
+
+using BlockList = absl::InlinedVector<Block, 4>;
+
+// See AbridgedPayload.
+BlockList::const_iterator find_key_source(const BlockList& pulled, const BlockHeader& header) {
+  return std::ranges::find_if(pulled, [&](const Block& block) {
+    return block.table == header.table && block.key_count == header.key_count &&
+           block.extra_bit_count == header.extra_bit_count;
+  });
+}
+
+// Reads an AbridgedPayload, and lists the byte ranges of its whole slices.
+struct KeyRestorer {
+  Status restore_slice(std::span<const Slice> pulled_slices) {
+    ASSIGN_OR_RETURN(const std::byte* const header_bytes, take_bytes(sizeof(SliceHeader)));
+    const auto header = load_value<SliceHeader>(header_bytes);
+    BlockList pulled;
+    for (const Slice& slice :
+         std::ranges::equal_range(pulled_slices, ShardId{header.shard}, {}, &Slice::shard)) {
+      pulled.insert(pulled.end(), slice.blocks.begin(), slice.blocks.end());
+    }
+    for (size_t size = sizeof(SliceHeader); size < header.size;) {
+      ASSIGN_OR_RETURN(const BlockHeader block, decode_block_header(input));
+      RETURN_IF_ERROR(restore_block(block, pulled));
+      size += get_block_bytes(block);
+    }
+    return {};
+  }
+
+  Status restore_block(const BlockHeader& header, BlockList& pulled) {
+    const bool is_keyless = !keyless_blocks.empty() && keyless_blocks.front() == block_count;
+    RETURN_IF_ERROR(take_bytes(sizeof(header) + (is_keyless ? 0 : get_key_bytes(header))).status());
+    if (is_keyless) {
+      const auto source = find_key_source(pulled, header);
+      if (source == pulled.end()) {
+        return make_error(ErrorCode::kDataLoss, "no pulled block has the {} keys of block {}",
+                          header.key_count, block_count);
+      }
+      parts.emplace_back(source->keys, get_key_bytes(header));
+      pulled.erase(source);
+      keyless_blocks = keyless_blocks.subspan(1);
+    }
+    ++block_count;
+    return take_bytes(get_value_bytes(header)).status();
+  }
+
+  // Moves size bytes from input to parts.
+  Result<const std::byte*> take_bytes(uint64_t size) {
+    if (size > input.size()) {
+      return make_error(ErrorCode::kDataLoss, "block {} is truncated to {} bytes; expected {}",
+                        block_count, input.size(), size);
+    }
+    parts.push_back(input.first(size));
+    input = input.subspan(size);
+    return parts.back().data();
+  }
+
+  std::span<const std::byte> input;
+  std::span<const uint32_t> keyless_blocks;  // The remaining ones.
+  uint32_t block_count = 0;
+  std::vector<std::span<const std::byte>> parts;
+};
 
 base::Buffer concatenate_parts(std::span<const std::span<const std::byte>> parts) {
   size_t size = 0;
@@ -337,55 +390,35 @@ base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
   return std::move(writer).finish_with_checksum();
 }
 
-bool have_same_keys(const base::Buffer& left, const base::Buffer& right) {
-  size_t left_offset = sizeof(SliceHeader);
-  size_t right_offset = sizeof(SliceHeader);
-  while (left_offset < left.size() && right_offset < right.size()) {
-    const Block block = view_block(left.data() + left_offset);
-    const Block other = view_block(right.data() + right_offset);
-    if (block.key_count != other.key_count || block.extra_bit_count != other.extra_bit_count ||
-        std::memcmp(block.keys, other.keys, get_key_bytes(block)) != 0) {
-      return false;
-    }
-    left_offset += get_block_bytes(block);
-    right_offset += get_block_bytes(other);
+void AbridgedPayload::append_slice(const base::Buffer& slice,
+                                   std::span<const base::Buffer> pulled_slices) {
+  BlockList pulled;
+  for (const base::Buffer& pulled_slice : pulled_slices) {
+    for_each_block(pulled_slice, [&](const Block& block, size_t) { pulled.push_back(block); });
   }
-  return left_offset == left.size() && right_offset == right.size();
-}
-
-void omit_keys(const base::Buffer& slice, std::vector<base::Buffer>& parts) {
   size_t part_offset = 0;
-  for (size_t offset = sizeof(SliceHeader); offset < slice.size();) {
-    const auto header = load_value<BlockHeader>(slice.data() + offset);
-    parts.push_back(slice.slice(part_offset, offset + sizeof(header) - part_offset));
-    part_offset = offset + sizeof(header) + get_key_bytes(header);
-    offset += get_block_bytes(header);
-  }
+  for_each_block(slice, [&](const Block& block, size_t offset) {
+    const uint32_t index = block_count++;
+    const auto source = find_key_source(pulled, block);
+    if (source == pulled.end() || std::memcmp(block.keys, source->keys, get_key_bytes(block)) != 0)
+      return;
+    pulled.erase(source);
+    keyless_blocks.push_back(index);
+    parts.push_back(slice.slice(part_offset, offset + sizeof(BlockHeader) - part_offset));
+    part_offset = offset + sizeof(BlockHeader) + get_key_bytes(block);
+  });
   if (part_offset < slice.size())
     parts.push_back(slice.slice(part_offset, slice.size() - part_offset));
 }
 
 Result<base::Buffer> restore_keys(const base::Buffer& payload,
+                                  std::span<const uint32_t> keyless_blocks,
                                   std::span<const Slice> pulled_slices) {
-  std::vector<std::span<const std::byte>> parts;
-  std::span<const std::byte> input = payload.span();
-  while (!pulled_slices.empty() && input.size() >= sizeof(SliceHeader)) {
-    const auto header = load_value<SliceHeader>(input.data());
-    if (header.shard == pulled_slices.front().shard) {
-      RETURN_IF_ERROR(restore_slice(pulled_slices.front(), input, parts));
-      pulled_slices = pulled_slices.subspan(1);
-      continue;
-    }
-    if (header.size < sizeof(SliceHeader) || header.size > input.size()) break;
-    parts.push_back(input.first(header.size));
-    input = input.subspan(header.size);
-  }
-  if (!pulled_slices.empty()) {
-    return make_error(ErrorCode::kDataLoss, "payload lacks the slice of shard {}",
-                      pulled_slices.front().shard);
-  }
-  parts.push_back(input);
-  return concatenate_parts(parts);
+  KeyRestorer restorer{payload.span(), keyless_blocks};
+  restorer.parts.reserve(5 * keyless_blocks.size());
+  while (!restorer.keyless_blocks.empty()) RETURN_IF_ERROR(restorer.restore_slice(pulled_slices));
+  restorer.parts.push_back(restorer.input);
+  return concatenate_parts(restorer.parts);
 }
 
 }  // namespace spotps::protocol

@@ -167,17 +167,22 @@ base::Buffer merge_slices(ShardId shard, std::span<const base::Buffer> slices);
 base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
                           std::span<const uint64_t> keys, std::span<const std::byte> values = {});
 
-// Returns whether two well-formed slices have the same keys, block by block.
-bool have_same_keys(const base::Buffer& left, const base::Buffer& right);
+// A payload for a server that has the keys of some blocks from a pull. Its headers still describe
+// whole slices. A block without keys takes those of the first pulled block with the same shard,
+// table, key_count and extra_bit_count that no earlier block has taken.
+struct AbridgedPayload {
+  // Requires well-formed slices. pulled_slices are the server's slices of the same shard.
+  void append_slice(const base::Buffer& slice, std::span<const base::Buffer> pulled_slices = {});
 
-// Appends to parts a well-formed slice without the keys of its blocks, for a server that has them
-// from a pull. The slice's header still describes the whole slice.
-void omit_keys(const base::Buffer& slice, std::vector<base::Buffer>& parts);
+  std::vector<base::Buffer> parts;
+  std::vector<uint32_t> keyless_blocks;  // Ascending indexes among all blocks.
+  uint32_t block_count = 0;
+};
 
-// Reverses omit_keys in a payload, for the slice of each shard that pulled_slices has, which are in
-// the payload's order. Block i takes the keys of the pulled slice's block i, and the slice's
-// checksum then shows whether they are the right ones. Returns kDataLoss if malformed.
+// Returns the whole slices of an AbridgedPayload; their checksums then show whether the keys are
+// the right ones. Requires pulled_slices in order of shard. Returns kDataLoss if malformed.
 Result<base::Buffer> restore_keys(const base::Buffer& payload,
+                                  std::span<const uint32_t> keyless_blocks,
                                   std::span<const Slice> pulled_slices);
 
 }  // namespace spotps::protocol

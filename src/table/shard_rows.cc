@@ -89,11 +89,7 @@ base::Buffer widen_packed_rows(const protocol::RowLayout& layout,
 }  // namespace
 
 ShardRows::ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt)
-    : schema_(schema), pool_(std::move(pool)), salt_(salt) {
-  for (uint32_t table = 0; table < schema.get_table_count(); ++table) {
-    has_windowed_table_ |= schema.find_window_optimizer(table) != nullptr;
-  }
-}
+    : schema_(schema), pool_(std::move(pool)), salt_(salt) {}
 
 void ShardRows::read_slice(const protocol::Slice& slice, std::byte* output) {
   Sweep sweep(*this);

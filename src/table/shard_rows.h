@@ -38,7 +38,7 @@ class ShardRows {
 
   // Takes the step of the windowed optimizers for a log batch that advances window_number.
   void close_window(int64_t previous_window_number, int64_t window_number);
-  bool has_windowed_table() const { return has_windowed_table_; }
+  bool has_windowed_table() const { return schema_.has_windowed_table(); }
 
   // Assigns packed (key, row) pairs, which is fastest in order of hash. Returns kDataLoss if table
   // or the size is invalid.
@@ -83,7 +83,6 @@ class ShardRows {
   const uint64_t salt_;
   // Only those that have been written: a job may have millions of pairs of a table and a shard.
   std::map<uint32_t, Table> tables_;
-  bool has_windowed_table_ = false;
 };
 
 // The rows of a shard as they were at construction. It stays valid while they change.

@@ -92,6 +92,7 @@ TableSchema::TableSchema(const pb::JobSpec& spec)
       table_specs_(spec.tables().begin(), spec.tables().end()) {
   for (const pb::TableSpec& table : spec.tables()) {
     table_names_.push_back(table.name());
+    has_windowed_table_ |= protocol::is_windowed(table.optimizer());
     kernels_.push_back(make_row_kernel(table, spec.seed(), kernels_.size(), rule_version_));
     compact_kernels_.push_back(table.blends_updates()
                                    ? std::make_unique<CompactKernel>(table, *kernels_.back())

@@ -22,6 +22,8 @@ class TableSchema {
   uint32_t get_rule_version() const { return rule_version_; }
   const RowKernel& get_kernel(uint32_t table) const { return *kernels_[table]; }
 
+  bool has_windowed_table() const { return has_windowed_table_; }
+
   // Returns nullptr unless the table's optimizer is windowed.
   const WindowOptimizer* find_window_optimizer(uint32_t table) const {
     return window_optimizers_[table].get();
@@ -61,6 +63,7 @@ class TableSchema {
 
   uint32_t shard_count_;
   uint32_t rule_version_;
+  bool has_windowed_table_ = false;
   std::vector<std::string> table_names_;
   std::vector<pb::TableSpec> table_specs_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;

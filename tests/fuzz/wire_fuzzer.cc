@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <climits>
 #include <set>
 
 #include "net/framing.h"
@@ -118,15 +119,43 @@ class FuzzedServer : public server::ServerFixture {
 
   void send_fuzzed_stage() {
     const protocol::AttemptId attempt_id = make_attempt();
-    const bool commits = input_.read_integer() != 1;
+    const uint8_t mode = input_.read_integer();
+    const bool commits = mode != 1;
     pb::Message message;
     message.mutable_stage_request()->set_attempt_id(attempt_id);
     message.mutable_stage_request()->set_map_version(state_.get_shard_map().version());
-    const uint64_t request_id = deliver_message(kWorkerConnection, message, read_payload());
+    base::Buffer payload = read_payload();
+    if (mode > 127) payload = omit_keys(payload, *message.mutable_stage_request());
+    const uint64_t request_id = deliver_message(kWorkerConnection, message, payload);
     run_for({});
     if (commits && find_stage_outcome(request_id) == pb::StageReply::DURABLE) {
       commit_attempt(attempt_id);
     }
+  }
+
+  // Pulls the keys of payload, and returns it without them. The list of blocks may be wrong.
+  base::Buffer omit_keys(const base::Buffer& payload, pb::StageRequest& request) {
+    const auto slices = protocol::decode_slices(payload);
+    if (!slices.ok() || slices->empty()) return payload;
+    pb::Message pull;
+    pull.mutable_pull_request()->set_attempt_id(request.attempt_id());
+    std::vector<base::Buffer> reads;
+    for (const protocol::Block& block : slices->front().blocks) {
+      reads.push_back(protocol::encode_slice(0, block.table, protocol::Operation::kRead,
+                                             protocol::decode_keys(block)));
+      deliver_message(kWorkerConnection, pull, reads.back());
+    }
+    run_for({});
+    protocol::AbridgedPayload abridged;
+    abridged.append_slice(slices->front().bytes, reads);
+    const uint8_t toggled_blocks = input_.read_integer();
+    for (uint32_t block = 0; block < CHAR_BIT; ++block) {
+      if (std::ranges::count(abridged.keyless_blocks, block) != (toggled_blocks >> block & 1))
+        request.add_keyless_blocks(block);
+    }
+    std::string bytes;
+    for (const base::Buffer& part : abridged.parts) bytes += part.view();
+    return base::Buffer::copy_from(bytes);
   }
 
   // Mostly a slice with a valid checksum, which mutation alone would never produce.

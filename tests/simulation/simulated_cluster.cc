@@ -280,7 +280,9 @@ void SimulatedCluster::start_worker(Host& host, net::Transport& transport) {
       client::WorkerSessionOptions{.coordinators = list_coordinator_addresses(),
                                    .name = host.name,
                                    .is_loader = host.is_loader,
-                                   .max_run_length = UINT32_MAX},
+                                   .max_run_length = UINT32_MAX,
+                                   // Half of the workers push without their pulled keys.
+                                   .min_retained_slice_bytes = host.name.back() % 2 * size_t{512}},
       *host.process, transport, simulator, checkers_, shape.compute_time);
   host.node = node;
   host.worker = node.get();

@@ -329,7 +329,8 @@ const std::shared_ptr<const PullService::ReadView>& PullService::get_view() {
 
 void PullService::add_pull(std::shared_ptr<Pull> pull) {
   if (pull->must_wait(*get_view())) return waiting_pulls_.push_back(std::move(pull));
-  is_group_urgent_ |= !pull->requests_retention();
+  // The quality of a model with windows depends on the delay from pull to commit.
+  is_group_urgent_ |= !pull->requests_retention() || view_->schema->has_windowed_table();
   open_group_.emplace_back(std::move(pull), context_.now());
 }
 

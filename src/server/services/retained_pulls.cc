@@ -17,26 +17,14 @@ bool RetainedPulls::add_slices(protocol::AttemptId attempt_id,
   return true;
 }
 
-std::optional<std::vector<protocol::Slice>> RetainedPulls::take_slices(
-    protocol::AttemptId attempt_id, std::span<const protocol::ShardId> shards) {
+std::vector<protocol::Slice> RetainedPulls::take_slices(protocol::AttemptId attempt_id) {
   Attempt attempt;
   if (auto node = attempts_.extract(attempt_id)) attempt = std::move(node.mapped());
   byte_count_ -= attempt.byte_count;
-  std::vector<protocol::Slice>& retained = attempt.slices;
-  if (!std::ranges::is_sorted(retained, {}, &protocol::Slice::shard)) {
-    std::ranges::stable_sort(retained, {}, &protocol::Slice::shard);
+  if (!std::ranges::is_sorted(attempt.slices, {}, &protocol::Slice::shard)) {
+    std::ranges::stable_sort(attempt.slices, {}, &protocol::Slice::shard);
   }
-  std::vector<protocol::Slice> slices;
-  slices.reserve(retained.size());
-  auto next = retained.begin();
-  for (const protocol::ShardId shard : shards) {
-    const auto end =
-        std::ranges::upper_bound(next, retained.end(), shard, {}, &protocol::Slice::shard);
-    if (end == next || std::prev(end)->shard != shard) return std::nullopt;
-    slices.push_back(std::move(*std::prev(end)));
-    next = end;
-  }
-  return slices;
+  return std::move(attempt.slices);
 }
 
 void RetainedPulls::drop_decided_attempts(const RetainedLog& log) {

@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include <optional>
 #include <vector>
 
 #include "protocol/slice.h"
@@ -19,10 +18,8 @@ class RetainedPulls {
   // Requires slices whose keys are valid in a write. Returns false if there is no room for them.
   bool add_slices(protocol::AttemptId attempt_id, std::vector<protocol::Slice> slices);
 
-  // Removes all of the attempt's slices, and returns the latest of each of shards, or nullopt if
-  // one of them has none.
-  std::optional<std::vector<protocol::Slice>> take_slices(
-      protocol::AttemptId attempt_id, std::span<const protocol::ShardId> shards);
+  // Removes the attempt's slices, and returns them in order of shard.
+  std::vector<protocol::Slice> take_slices(protocol::AttemptId attempt_id);
 
   size_t get_attempt_count() const { return attempts_.size(); }
 

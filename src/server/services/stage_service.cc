@@ -3,24 +3,14 @@
 #include <fmt/ranges.h>
 
 namespace spotps::server {
-namespace {
 
-// If so, equal bytes decode to equal keys.
-bool have_same_key_shapes(const protocol::Slice& left, const protocol::Slice& right) {
-  const auto get_shape = [](const protocol::Block& block) {
-    return std::pair(block.key_count, block.extra_bit_count);
-  };
-  return std::ranges::equal(left.blocks, right.blocks, {}, get_shape, get_shape);
-}
-
-}  // namespace
-
-// Also restores the keys of pulled_slices in payload, so that its WAL entry is complete by itself.
+// Also restores the omitted keys in payload, so that its WAL entry is complete by itself.
 Result<StageService::ValidStage> StageService::decode_stage(
-    base::Buffer payload, std::span<const protocol::Slice> pulled_slices,
-    const table::TableSchema& schema, const std::vector<protocol::ShardId>& expected_shards) {
-  if (!pulled_slices.empty()) {
-    ASSIGN_OR_RETURN(payload, protocol::restore_keys(payload, pulled_slices));
+    base::Buffer payload, const OmittedKeys& omitted, const table::TableSchema& schema,
+    const std::vector<protocol::ShardId>& expected_shards) {
+  if (!omitted.blocks.empty()) {
+    ASSIGN_OR_RETURN(payload,
+                     protocol::restore_keys(payload, omitted.blocks, omitted.pulled_slices));
   }
   ASSIGN_OR_RETURN(std::vector<protocol::Slice> slices, protocol::decode_slices(payload));
   const auto stage = std::make_shared<Stage>(std::move(slices));
@@ -29,13 +19,17 @@ Result<StageService::ValidStage> StageService::decode_stage(
                       "a stage has slices for shards {}; expected one for each of {}",
                       stage->shards, expected_shards);
   }
+  size_t end_index = 0;
+  auto next_keyless = omitted.blocks.begin();
   for (const protocol::Slice& slice : stage->slices) {
     RETURN_IF_ERROR(schema.validate_values(slice));
-    const bool is_restored = !pulled_slices.empty() && pulled_slices.front().shard == slice.shard;
-    if (!is_restored || !have_same_key_shapes(slice, pulled_slices.front())) {
+    end_index += slice.blocks.size();
+    const auto first_keyless = next_keyless;
+    next_keyless = std::lower_bound(first_keyless, omitted.blocks.end(), end_index);
+    // The pull has validated the keys that it retained.
+    if (next_keyless - first_keyless < std::ssize(slice.blocks)) {
       RETURN_IF_ERROR(schema.validate_keys(slice));
     }
-    if (is_restored) pulled_slices = pulled_slices.subspan(1);
   }
   return ValidStage{std::move(payload), stage, compute_stage_cost(*stage, schema)};
 }
@@ -64,15 +58,14 @@ Status StageService::handle_request(const Request& request) {
   }
   const auto entry = pending_stages_.find(key);
   const bool is_repeat = entry != pending_stages_.end();
-  const bool omits_keys = !header.keyless_shards().empty();
+  const bool omits_keys = !header.keyless_blocks().empty();
   if (is_repeat && entry->second.payload.view() == request.payload.view()) {
     entry->second.requesters.push_back(requester);
     return {};
   }
-  auto pulled_slices = retained_pulls_.take_slices(
-      header.attempt_id(),
-      {header.keyless_shards().data(), static_cast<size_t>(header.keyless_shards_size())});
-  if (!pulled_slices || (is_repeat && omits_keys)) {
+  OmittedKeys omitted{{header.keyless_blocks().begin(), header.keyless_blocks().end()},
+                      retained_pulls_.take_slices(header.attempt_id())};
+  if (omits_keys && (omitted.pulled_slices.empty() || is_repeat)) {
     send_outcome(requester, pb::StageReply::MISSING_KEYS);
     return {};
   }
@@ -87,7 +80,7 @@ Status StageService::handle_request(const Request& request) {
   }
 
   pending_stages_[key] = {request.payload, omits_keys, {requester}};
-  start_validation(key, request.payload, *std::move(pulled_slices));
+  start_validation(key, request.payload, std::move(omitted));
   return {};
 }
 
@@ -115,13 +108,12 @@ uint64_t StageService::count_waiting_bytes() const {
   return byte_count;
 }
 
-void StageService::start_validation(StageKey key, base::Buffer payload,
-                                    std::vector<protocol::Slice> pulled_slices) {
+void StageService::start_validation(StageKey key, base::Buffer payload, OmittedKeys omitted) {
   context_.get_compute_pool().submit_task(
-      [this, key, payload = std::move(payload), pulled_slices = std::move(pulled_slices),
+      [this, key, payload = std::move(payload), omitted = std::move(omitted),
        schema = replicas_.get_schema(), shards = replicas_.get_current_shards(),
        loop_runner = context_.get_loop_runner()]() mutable {
-        auto valid = decode_stage(std::move(payload), pulled_slices, *schema, *shards);
+        auto valid = decode_stage(std::move(payload), omitted, *schema, *shards);
         loop_runner([this, key, valid = std::move(valid)]() mutable {
           if (!valid.ok()) return finish_stage(key, valid.status());
           // The attempt's stage under an earlier map has reserved its rows.

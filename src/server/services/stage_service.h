@@ -50,20 +50,23 @@ class StageService {
     std::vector<Request> deferred_requests;
   };
 
+  struct OmittedKeys {
+    std::vector<uint32_t> blocks;  // StageRequest.keyless_blocks.
+    std::vector<protocol::Slice> pulled_slices;
+  };
+
   struct ValidStage {
     base::Buffer payload;  // With all keys.
     std::shared_ptr<Stage> stage;
     StageCost cost;
   };
 
-  static Result<ValidStage> decode_stage(base::Buffer payload,
-                                         std::span<const protocol::Slice> pulled_slices,
+  static Result<ValidStage> decode_stage(base::Buffer payload, const OmittedKeys& omitted,
                                          const table::TableSchema& schema,
                                          const std::vector<protocol::ShardId>& expected_shards);
   // Returns the reply to a stage that no commit can use, or nullopt.
   std::optional<pb::StageReply::Outcome> find_obsolete_outcome(StageKey key) const;
-  void start_validation(StageKey key, base::Buffer payload,
-                        std::vector<protocol::Slice> pulled_slices);
+  void start_validation(StageKey key, base::Buffer payload, OmittedKeys omitted);
   void write_stage(StageKey key, ValidStage valid);
   void finish_stage(StageKey key, Result<pb::StageReply::Outcome> outcome);
   void send_outcome(Requester requester, const Result<pb::StageReply::Outcome>& outcome);

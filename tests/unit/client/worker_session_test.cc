@@ -380,14 +380,14 @@ TEST_F(WorkerSessionTest, OmitsKeysOnlyForTheServerThatRetainedTheSameOnes) {
         EXPECT_EQ(stage.payload, slice.view());
         continue;
       }
-      EXPECT_THAT(stage.message.stage_request().keyless_shards(), ElementsAre(0));
-      EXPECT_EQ(protocol::restore_keys(base::Buffer::copy_from(stage.payload),
+      EXPECT_THAT(stage.message.stage_request().keyless_blocks(), ElementsAre(0));
+      EXPECT_EQ(protocol::restore_keys(base::Buffer::copy_from(stage.payload), std::array{0U},
                                        *protocol::decode_slices(read_slice))
                     ->view(),
                 slice.view());
       send_reply(stage, "stage_reply { outcome: MISSING_KEYS }");
       const SentMessage repeated_stage = take_message(Message::kStageRequest);
-      EXPECT_THAT(repeated_stage.message.stage_request().keyless_shards(), IsEmpty());
+      EXPECT_THAT(repeated_stage.message.stage_request().keyless_blocks(), IsEmpty());
       EXPECT_EQ(repeated_stage.payload, slice.view());
     }
   }

@@ -167,23 +167,47 @@ TEST(SliceTest, RequiresAscendingKeysThatOnlyAReadRepeats) {
 TEST(SliceTest, RestoresOmittedKeysFromThePull) {
   const base::Buffer slices[] = {make_two_block_slice(1), make_two_block_slice(2),
                                  make_two_block_slice(3)};
-  std::vector<base::Buffer> parts;
-  omit_keys(slices[1], parts);
-  const base::Buffer keyless_slice = concatenate_slices(parts);
-  const base::Buffer payload = concatenate_slices({slices[0], keyless_slice, slices[2]});
+  const base::Buffer pulled_slice = make_two_block_slice(2, 0);
+  AbridgedPayload abridged;
+  abridged.append_slice(slices[0]);
+  abridged.append_slice(slices[1], {&pulled_slice, 1});
+  abridged.append_slice(slices[2], std::array{make_two_block_slice(3, 0, 4)});
+  ASSERT_THAT(abridged.keyless_blocks, testing::ElementsAre(2, 3));
+  const base::Buffer payload = concatenate_slices(abridged.parts);
   ASSERT_LT(payload.size(), 3 * slices[0].size());
-  const std::vector<Slice> pull = *decode_slices(make_two_block_slice(2, 0));
-  EXPECT_TRUE(have_same_keys(slices[1], pull[0].bytes));
-  EXPECT_FALSE(have_same_keys(slices[1], make_two_block_slice(2, 0, 4)));
-  EXPECT_FALSE(have_same_keys(slices[1], SliceWriter(2, {}).finish_with_checksum()));
-  EXPECT_EQ(restore_keys(payload, pull)->view(),
+  const std::vector<Slice> pull = *decode_slices(pulled_slice);
+  EXPECT_EQ(restore_keys(payload, abridged.keyless_blocks, pull)->view(),
             concatenate_slices({slices[0], slices[1], slices[2]}).view());
-  EXPECT_FALSE(
-      is_intact(*restore_keys(keyless_slice, *decode_slices(make_two_block_slice(2, 0, 4)))));
-  for (size_t size = 0; size < keyless_slice.size(); ++size) {
-    EXPECT_EQ(restore_keys(keyless_slice.slice(0, size), pull).status().code(),
+
+  const base::Buffer with_other_keys = *restore_keys(payload, abridged.keyless_blocks,
+                                                     *decode_slices(make_two_block_slice(2, 0, 4)));
+  EXPECT_FALSE(is_intact(with_other_keys.slice(slices[0].size(), slices[1].size())));
+  for (size_t size = 0; size < payload.size() - slices[2].size(); ++size) {
+    EXPECT_EQ(restore_keys(payload.slice(0, size), abridged.keyless_blocks, pull).status().code(),
               ErrorCode::kDataLoss);
   }
+  for (const std::vector<uint32_t>& blocks : {std::vector{0U}, {2, 3, 3}, {2, 3, 6}}) {
+    EXPECT_EQ(restore_keys(payload, blocks, pull).status().code(), ErrorCode::kDataLoss);
+  }
+}
+
+TEST(SliceTest, OmitsTheKeysOfEachPulledTableInAnyOrder) {
+  const std::vector<uint64_t> keys[] = {{1, 2, 3}, {4, 5, 6}, {7, 8}};
+  const auto encode_table = [&](uint32_t table, Operation operation) {
+    return encode_slice(0, table, operation, keys[table]);
+  };
+  const std::vector pulled_slices = {encode_table(0, Operation::kRead),
+                                     encode_table(1, Operation::kRead)};
+  const base::Buffer slice = merge_slices(
+      0, std::array{encode_table(1, Operation::kUpdate), encode_table(2, Operation::kUpdate),
+                    encode_table(0, Operation::kRenew), encode_table(0, Operation::kUpdate)});
+  AbridgedPayload abridged;
+  abridged.append_slice(slice, pulled_slices);
+  EXPECT_THAT(abridged.keyless_blocks, testing::ElementsAre(0, 2));
+  EXPECT_EQ(restore_keys(concatenate_slices(abridged.parts), abridged.keyless_blocks,
+                         *decode_slices(concatenate_slices(pulled_slices)))
+                ->view(),
+            slice.view());
 }
 
 TEST(SliceTest, SplitsAPayloadThatIncludesAnEmptySlice) {

@@ -21,16 +21,16 @@ class RetainedPullsTest : public ServerFixture {
   }
 
   uint64_t send_keyless_stage(protocol::AttemptId attempt_id, int64_t value) {
-    std::vector<base::Buffer> parts;
-    protocol::omit_keys(protocol::encode_slice(0, 0, protocol::Operation::kUpdate, std::array{kKey},
-                                               std::as_bytes(std::span(&value, 1))),
-                        parts);
+    const base::Buffer slice = protocol::encode_slice(
+        0, 0, protocol::Operation::kUpdate, std::array{kKey}, std::as_bytes(std::span(&value, 1)));
+    protocol::AbridgedPayload abridged;
+    abridged.append_slice(slice, {&slice, 1});
     std::string payload;
-    for (const base::Buffer& part : parts) payload += part.view();
+    for (const base::Buffer& part : abridged.parts) payload += part.view();
     pb::Message message;
     message.mutable_stage_request()->set_attempt_id(attempt_id);
     message.mutable_stage_request()->set_map_version(state_.get_shard_map().version());
-    message.mutable_stage_request()->add_keyless_shards(0);
+    message.mutable_stage_request()->add_keyless_blocks(0);
     const uint64_t request_id =
         deliver_message(kWorkerConnection, message, base::Buffer::copy_from(payload));
     run_for({});
