@@ -17,7 +17,7 @@ A server takes on nothing that it has no room for, and its size is never a fault
 | Part | Where |
 |---|---|
 | A stage reserves its payload and its rows, as if every key were new, in memory and on disk. Otherwise it waits, oldest attempt first. | `StageAdmission`, `DiskBudget` |
-| The coordinator keeps no more runs in flight than fit on every server, by the size of the largest recent stages. | `max_attempt_count` |
+| A worker sends a large update only with a [permit](#permits-for-large-pushes). | `StagePermits` |
 | Rows may fill a disk only until a quarter is left for the WAL. That bounds the rewriting, for growth and for moves alike. | `compute_wal_limits` |
 | An overload that a scarce resource explains blames nobody if half of the servers have one, and otherwise costs a quarter of the share. A disk that has stalled for 1 s has no such excuse. | `lacks_capacity` |
 | An initial model whose packed rows exceed all servers together is an exhausted resource from the start. | `describe_oversized_initial_model` |
@@ -65,5 +65,21 @@ A [review](review-of-servers-0.5.0.md) added the revocation of excess pushes, an
 ## Costs and limits
 
 - A job whose rows took over about two thirds of a disk used to crawl, and now pauses.
-- The limit on grants counts attempts that are still computing, and every key as new, so [small servers can hold back a large fleet](bugs/small-servers-limit-computing-attempts.md).
-- The size of [the first updates](bugs/first-updates-exceed-server-memory.md) is an assumption, and so is that of updates far larger than the recent ones. [Larger ones can abort a server](bugs/very-large-updates-abort-servers.md).
+- A pull's reply is limited only against other replies. One that alone exceeds a server's free memory still aborts that server.
+
+## Permits for large pushes
+
+The first design limited the grants, by the size of the largest recent stages. That [halved the rate on small servers](bugs/small-servers-limit-computing-attempts.md),
+because attempts counted while they were computing. And it had to assume a size, so [larger updates still aborted servers](bugs/very-large-updates-abort-servers.md).
+
+Now each server reports a budget in bytes. Half of the smallest budget is divided among the attempts, and a push below its share starts at once, as almost all do.
+A larger one announces its exact size for each server, and waits for the coordinator's permit. Permits go to the oldest attempt first, within the other half.
+An update that one server cannot receive even alone pauses the job, with its size. Pull replies get a budget of their own, which each measurement of the memory renews.
+
+| Option | Verdict |
+|---|---|
+| Stop reading a socket until its frame fits | Not built. Two servers can each accept a different attempt, and wait forever for the other's to commit. |
+| Ask each server for a reservation | Not built: the same deadlock, and a round trip to every server. |
+| A permit for every push | Not built. It would add a round trip to runs of `lr` that take milliseconds. |
+| A permit that lasts as long as its attempt | Not built. With space for one push, a worker that reaches no server would block its own backup. A permit counts for 2 s; the servers' budgets then show what has arrived. |
+| Buffers may use half of the reserve, as before | Failed. After replicas had moved away, the pool kept its size, and a lone update of 5 MiB paused the job again. They may now use three quarters. |

@@ -1,11 +1,10 @@
 # Small servers limit the attempts that are still computing
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the [review of the servers](../review-of-servers-0.5.0.md)
 - **Test:** `tests/cluster/servers/test_admission.py::test_small_servers_let_all_workers_compute_at_once`
-- **Known issue:** Workers idle unless each server has free memory and disk space of about four times its part of one update for every worker. Such a job can be slower than in 0.4.0; `status` then asks for more servers.
 
 An attempt counts from its grant, with every key as new, because all attempts may push at once. With 16 workers, 4 s of emulated compute
 and updates of 10 MB to the same rows, the time after the first commit was (single runs):
@@ -16,4 +15,4 @@ and updates of 10 MB to the same rows, the time after the first commit was (sing
 | One file system with 800 MiB free | 14.1 s | 26.6 s |
 
 A limit by the measured growth of the rows was not built: admission reserves the worst case, so two servers could each admit another attempt and
-wait for the other's. Admission before the payload is sent, as for [very large updates](very-large-updates-abort-servers.md), would remove the limit.
+wait for the other's. **Fix:** [permits for large pushes](../admission.md#permits-for-large-pushes) replaced the limit on grants.

@@ -199,7 +199,8 @@ void WorkerSession::start_waiting_push(Attempt& attempt) {
   const bool is_revoked = attempt.is_revoked || is_stopped_;
   if (is_revoked) {
     attempt.push_byte_count = 0;
-  } else if (!is_request_allowed(attempt.push_byte_count, started_push_byte_count_)) {
+  } else if (!is_request_allowed(attempt.push_byte_count, started_push_byte_count_) ||
+             !is_push_permitted(*attempt.waiting_push)) {
     return;
   }
   started_push_byte_count_ += attempt.push_byte_count;
@@ -213,6 +214,23 @@ void WorkerSession::start_waiting_push(Attempt& attempt) {
   if (attempt.read_progress) commit.set_read_progress(*attempt.read_progress);
   push_tracker_.start_push(std::move(commit), std::move(push.slices),
                            std::move(attempt.retained_reads), is_revoked);
+}
+
+// Announces a push that is too large to start without a permit.
+bool WorkerSession::is_push_permitted(WaitingPush& push) {
+  if (push.is_announced) return push.is_permitted;
+  push.is_announced = std::ranges::any_of(
+      stage_sizer_.compute_sizes(push.slices, channels_.get_shard_map()),
+      [&](const pb::StageSize& size) { return size.total_bytes() > max_unannounced_stage_bytes_; });
+  if (push.is_announced) schedule_report();
+  return !push.is_announced;
+}
+
+void WorkerSession::handle_permit(protocol::AttemptId attempt_id) {
+  const auto entry = attempts_.find(attempt_id);
+  if (entry == attempts_.end() || !entry->second.waiting_push) return;
+  entry->second.waiting_push->is_permitted = true;
+  start_waiting_push(entry->second);
 }
 
 void WorkerSession::release_attempt(protocol::AttemptId attempt_id) {
@@ -272,6 +290,7 @@ bool WorkerSession::is_drain_blocked() const {
 void WorkerSession::stop(const Status& status) {
   if (std::exchange(is_stopped_, true)) return;
   pull_router_.abort_pulls(status.ok() ? make_ended_error() : status);
+  for (auto& [attempt_id, attempt] : attempts_) start_waiting_push(attempt);
   push_tracker_.abort_pushes();
   input_.stop();
   for (const protocol::AttemptId attempt_id : list_attempt_ids()) release_attempt(attempt_id);
@@ -315,6 +334,7 @@ void WorkerSession::revoke_all_attempts() {
 void WorkerSession::handle_welcome(const pb::WorkerWelcome& welcome) {
   if (spec_.job_id() == 0) {
     spec_ = welcome.spec();
+    stage_sizer_ = StageSizer(spec_);
     if (callbacks_.on_joined) executor_.post(callbacks_.on_joined);
   } else if (welcome.spec().workload() != spec_.workload() && !is_draining_ &&
              !options_.is_loader) {
@@ -333,6 +353,9 @@ void WorkerSession::handle_update(const pb::WorkerUpdate& update) {
   if (link_.is_welcomed()) {
     if (update.has_shard_map()) update_shard_map(update.shard_map());
     if (update.probes_servers()) channels_.probe_idle_servers();
+    max_unannounced_stage_bytes_ = update.max_unannounced_stage_bytes();
+    for (const protocol::AttemptId attempt_id : update.permitted_attempt_ids())
+      handle_permit(attempt_id);
     accept_grants(update);
     if (input_.handle_update(update, clock_.now())) schedule_report();
     for (const protocol::AttemptId attempt_id : update.revoked_attempt_ids())
@@ -595,6 +618,11 @@ void WorkerSession::send_report() {
     if (attempt.is_revoked) {
       entry.add_revoked_unit_bounds(get_units(attempt.grant).begin);
       entry.add_revoked_unit_bounds(get_units(attempt.grant).end);
+    }
+    if (const auto& push = attempt.waiting_push;
+        push && push->is_announced && !push->is_permitted) {
+      const auto sizes = stage_sizer_.compute_sizes(push->slices, channels_.get_shard_map());
+      entry.mutable_announced_stage_sizes()->Add(sizes.begin(), sizes.end());
     }
     entry.set_pulled_us(convert_to_microseconds(attempt.pull_time));
     const base::Duration phase_time = last_report_time_ - attempt.phase_start_time;

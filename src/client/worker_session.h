@@ -12,6 +12,7 @@
 #include "client/push_tracker.h"
 #include "client/server_channels.h"
 #include "client/session_options.h"
+#include "client/stage_sizes.h"
 
 namespace spotps::client {
 
@@ -126,6 +127,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   struct WaitingPush {
     std::vector<base::Buffer> slices;
     pb::UnitMetrics metrics;
+    bool is_announced = false;  // It then waits for is_permitted.
+    bool is_permitted = false;
   };
 
   struct Attempt {
@@ -157,6 +160,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void handle_job_phase(const pb::WorkerUpdate& update);
   void handle_pull_result(protocol::AttemptId attempt_id, const Result<PulledValues>& result);
   void start_waiting_push(Attempt& attempt);
+  bool is_push_permitted(WaitingPush& push);
+  void handle_permit(protocol::AttemptId attempt_id);
   bool is_drain_blocked() const;
   void handle_push_outcome(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
                            protocol::LogIndex log_index);
@@ -199,6 +204,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   protocol::LogIndex min_pull_log_index_ = 0;
   protocol::LogIndex max_pulled_log_index_ = 0;
   size_t started_push_byte_count_ = 0;
+  StageSizer stage_sizer_;
+  uint64_t max_unannounced_stage_bytes_ = 0;
   pb::WorkerReport next_report_;  // Collects releases and failures.
   uint64_t report_sequence_ = 0;
   bool is_report_scheduled_ = false;

@@ -1,5 +1,6 @@
 #include "coordinator/active_coordinator.h"
 
+#include "coordinator/cluster/server_resources.h"
 #include "coordinator/job/bottleneck.h"
 #include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
@@ -187,6 +188,10 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   if (!has_unfinished_job(state)) servers_.fill_idle_status(status);
   if (const Scheduler* scheduler = workers_.find_scheduler()) {
     scheduler->fill_status(detailed, status);
+    if (const size_t count = workers_.get_stage_permits().get_waiting_count(); count > 0) {
+      status.set_wait_reason(fmt::format(
+          "the servers' memory and disk space delay {} computed updates; add servers", count));
+    }
     workers_.get_usage_meter().fill_status(now, status);
     diagnose_bottleneck(scheduler->get_fleet_load(), replicas_->get_pause_reason(), status);
   }
@@ -234,7 +239,8 @@ void ActiveCoordinator::manage_replicas() {
   replicas_->tick();
   workers_.close_newest_sessions(replicas_->get_max_worker_count());
   workers_.set_pause_reason(replicas_->get_pause_reason());
-  workers_.set_max_run_count(replicas_->get_max_attempt_count(), replicas_->has_lasting_shortage());
+  workers_.set_stage_budgets(list_stage_budgets(servers_.get_servers()),
+                             replicas_->has_lasting_shortage());
 }
 
 // Missing peers alone prove nothing: they may be down. Either a standby hears them, or this

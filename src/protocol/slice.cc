@@ -390,6 +390,12 @@ base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
   return std::move(writer).finish_with_checksum();
 }
 
+absl::InlinedVector<BlockHeader, 4> list_block_headers(const base::Buffer& slice) {
+  absl::InlinedVector<BlockHeader, 4> headers;
+  for_each_block(slice, [&](const BlockHeader& header, size_t) { headers.push_back(header); });
+  return headers;
+}
+
 void AbridgedPayload::append_slice(const base::Buffer& slice,
                                    std::span<const base::Buffer> pulled_slices) {
   BlockList pulled;

@@ -167,6 +167,9 @@ base::Buffer merge_slices(ShardId shard, std::span<const base::Buffer> slices);
 base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
                           std::span<const uint64_t> keys, std::span<const std::byte> values = {});
 
+// Requires a well-formed slice.
+absl::InlinedVector<BlockHeader, 4> list_block_headers(const base::Buffer& slice);
+
 // A payload for a server that has the keys of some blocks from a pull. Its headers still describe
 // whole slices. A block without keys takes those of the first pulled block with the same shard,
 // table, key_count and extra_bit_count that no earlier block has taken.

@@ -41,10 +41,7 @@ ReplicaManager::ReplicaManager(CoordinatorContext& context, LogWriter& log, Serv
 
 void ReplicaManager::tick() {
   // Server IDs index one job's map.
-  if (!log_.is_job_open() || !has_shard_map(log_.get_pending_state())) {
-    lost_holders_.clear();
-    max_attempt_count_ = SIZE_MAX;
-  }
+  if (!log_.is_job_open() || !has_shard_map(log_.get_pending_state())) lost_holders_.clear();
   if (!log_.is_job_open() || has_shard_map(log_.get_pending_state()))
     resource_wait_start_time_.reset();
   if (!log_.is_job_open()) return pause_reason_.clear();
@@ -54,7 +51,6 @@ void ReplicaManager::tick() {
   if (update_lost_holders() ||
       context_.get_time_since(slow_check_time_) >= rpc::kHeartbeatInterval) {
     slow_check_time_ = context_.get_running_time();
-    update_attempt_limit();
     update_shares();
     update_speeds();
     replace_replicas();
@@ -351,7 +347,6 @@ void ReplicaManager::make_first_map() {
   }
   pause_reason_.clear();
   append_change(std::move(change));
-  update_attempt_limit();
 }
 
 bool ReplicaManager::has_unreachable_source(protocol::ServerId server_id) const {
@@ -380,16 +375,6 @@ bool ReplicaManager::lacks_capacity(const ServerHealth& server) const {
       std::max(server.report.sync_stall_ms(), server.report.checkpoint_stall_ms()));
   return server.shortage_time && disk_stall < rpc::kNodeTimeout &&
          context_.get_time_since(*server.shortage_time) < rpc::kNodeTimeout;
-}
-
-void ReplicaManager::update_attempt_limit() {
-  const std::vector<int> replica_counts = count_replicas();
-  max_attempt_count_ = SIZE_MAX;
-  for (protocol::ServerId server_id = 0; server_id < replica_counts.size(); ++server_id) {
-    const size_t count = servers_.get_servers()[server_id].report.resources().max_attempt_count();
-    if (replica_counts[server_id] > 0 && count > 0)
-      max_attempt_count_ = std::min(max_attempt_count_, count);
-  }
 }
 
 void ReplicaManager::update_shares() {
@@ -587,7 +572,10 @@ std::string ReplicaManager::describe_exhausted_resource() const {
         server.report.table_bytes() >> 20, resources.free_memory_bytes() >> 20,
         resources.free_disk_bytes() >> 20);
   }
-  return {};
+  const std::optional<OversizedStage> stage = workers_.get_stage_permits().get_oversized_stage();
+  if (!stage) return {};
+  return fmt::format("server {} is out of memory (its part of one update has {} MiB)",
+                     get_map().servers(stage->server_id).name(), stage->payload_bytes >> 20);
 }
 
 // Returns, for each server, why its backlog stops the grants. Catching up needs no grant, and a

@@ -23,8 +23,6 @@ class ReplicaManager {
   // Returns why no unit can be granted, with actual and required counts; empty if one can.
   const std::string& get_pause_reason() const { return pause_reason_; }
 
-  // Returns the number of attempts for which every server with a replica has memory and disk space.
-  size_t get_max_attempt_count() const { return max_attempt_count_; }
   // True once a server has been out of memory or disk space for rpc::kNodeTimeout.
   bool has_lasting_shortage() const;
 
@@ -67,7 +65,6 @@ class ReplicaManager {
   void log_liveness_changes();
   void make_first_map();
   bool lacks_capacity(const ServerHealth& server) const;
-  void update_attempt_limit();
   void update_shares();
   void update_speeds();
   bool update_lost_holders();
@@ -91,7 +88,6 @@ class ReplicaManager {
   uint64_t first_rebalanced_version_ = 0;
   uint64_t last_rebalanced_version_ = 0;
   std::string pause_reason_;
-  size_t max_attempt_count_ = SIZE_MAX;
   std::set<protocol::ServerId> logged_losses_;
   std::map<protocol::ServerId, std::string> last_errors_;
   std::set<protocol::ServerId> lost_holders_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -32,6 +33,10 @@ bool is_on_full_disk(std::span<const ServerHealth> servers, const ServerHealth& 
 
 // Returns whether at least half of the live servers have a scarce resource.
 bool is_shortage_shared(std::span<const ServerHealth> servers);
+
+// Returns the budget of each server; nullopt if it is lost or has not reported one.
+std::vector<std::optional<pb::StageBudget>> list_stage_budgets(
+    std::span<const ServerHealth> servers);
 
 // Returns, for example, "1200 MiB of memory": what replica_count replicas need of the resource that
 // limits most of the live servers.

@@ -95,6 +95,10 @@ void WorkerSessions::handle_report(net::ConnectionId connection, const pb::Worke
   scheduler_->handle_report(session.worker_id, report, context_.get_running_time());
   schedule_flush();
   if (report.sequence() < session.report_sequence) return;
+  for (const pb::WorkerReport::Attempt& attempt : report.attempts()) {
+    if (!attempt.announced_stage_sizes().empty())
+      stage_permits_.add_request(attempt.attempt_id(), attempt.announced_stage_sizes());
+  }
   usage_meter_.add_report(session.worker_id, report,
                           log_.get_durable_state().get_shard_map().servers_size(),
                           context_.executor.now());
@@ -175,17 +179,18 @@ void WorkerSessions::flush_effects() {
     send_heartbeats(base::Duration::zero());
   }
   if (!log_.is_job_running()) scheduler_.reset();
-  if (!scheduler_) return;
+  if (!scheduler_) {
+    stage_permits_.remove_attempts([](protocol::AttemptId) { return true; });
+    return;
+  }
   const bool is_training_delayed = context_.get_running_time() < training_delay_end_time_ &&
                                    log_.get_durable_state().get_min_clock() == 0 &&
                                    log_.get_pending_state().get_committed_unit_count() == 0;
   scheduler_->set_pause_reason(is_training_delayed && pause_reason_.empty()
                                    ? "the submitter is reading the initial model for the validation"
                                    : pause_reason_);
-  scheduler_->set_max_run_count(max_run_count_);
-  if (std::exchange(is_run_count_enforced_, false))
-    scheduler_->revoke_excess_pushes(context_.get_running_time());
   SchedulerEffects effects = scheduler_->take_effects(context_.get_running_time());
+  add_stage_permits(effects);
   for (std::span<const protocol::AttemptId> rest = effects.aborted_attempt_ids; !rest.empty();) {
     const auto part = rest.first(std::min(rest.size(), kMaxAbortedAttemptsPerRecord));
     pb::LogRecord record;
@@ -207,6 +212,21 @@ void WorkerSessions::flush_effects() {
     log_.pause_job(describe_pause(*effects.job_pause, log_.get_durable_state().get_spec(),
                                   context_.options.scheduler));
   }
+}
+
+void WorkerSessions::add_stage_permits(SchedulerEffects& effects) {
+  stage_permits_.remove_attempts(
+      [this](protocol::AttemptId attempt_id) { return !scheduler_->find_lease(attempt_id); });
+  for (const protocol::AttemptId id : stage_permits_.take_permits(context_.get_running_time())) {
+    effects.updates[scheduler_->find_lease(id)->worker_id].add_permitted_attempt_ids(id);
+  }
+}
+
+void WorkerSessions::set_stage_budgets(std::vector<std::optional<pb::StageBudget>> budgets,
+                                       bool is_shortage_lasting) {
+  stage_permits_.set_budgets(std::move(budgets));
+  if (scheduler_ && is_shortage_lasting && stage_permits_.has_waiting_stage())
+    scheduler_->revoke_newer_pushes(context_.get_running_time());
 }
 
 void WorkerSessions::schedule_flush() {
@@ -331,6 +351,8 @@ void WorkerSessions::send_update(net::ConnectionId connection, Session& session,
     update.set_failure_reason(state.get_failure_reason());
     update.set_min_clock(state.get_min_clock());
     update.set_log_index(state.get_log_index());
+    update.set_max_unannounced_stage_bytes(stage_permits_.get_max_unannounced_bytes(
+        std::max(sessions_.size(), scheduler_ ? scheduler_->count_units_in_flight() : 0)));
   }
   if (session.worker_id != 0 && session.map_revision != map_revision_) {
     *update.mutable_shard_map() = state.get_shard_map();

@@ -5,6 +5,7 @@
 
 #include "coordinator/callback_guard.h"
 #include "coordinator/coordinator_context.h"
+#include "coordinator/job/stage_permits.h"
 #include "coordinator/job/usage_meter.h"
 #include "coordinator/log/log_writer.h"
 #include "coordinator/scheduler/scheduler.h"
@@ -38,11 +39,10 @@ class WorkerSessions {
 
   // No unit is granted while the reason is not empty.
   void set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
-  // With is_enforced, pushes beyond count are revoked too.
-  void set_max_run_count(size_t count, bool is_enforced) {
-    max_run_count_ = count;
-    is_run_count_enforced_ = is_enforced;
-  }
+  // With is_shortage_lasting, a stage that waits on a server has all pushes but the oldest revoked.
+  void set_stage_budgets(std::vector<std::optional<pb::StageBudget>> budgets,
+                         bool is_shortage_lasting);
+  const StagePermits& get_stage_permits() const { return stage_permits_; }
   // See StatusRequest.training_delay_ms.
   void delay_training(base::Duration duration);
 
@@ -97,6 +97,7 @@ class WorkerSessions {
   void start_job();
   void start_scheduler();
   void update_shard_map();
+  void add_stage_permits(SchedulerEffects& effects);
   void welcome_worker(net::ConnectionId connection, Session& session);
   void send_update(net::ConnectionId connection, Session& session, pb::WorkerUpdate update);
   void send_heartbeats(base::Duration interval);
@@ -120,8 +121,7 @@ class WorkerSessions {
   uint64_t map_revision_ = 1;  // Also counts changes of synced flags.
 
   std::string pause_reason_;
-  size_t max_run_count_ = SIZE_MAX;
-  bool is_run_count_enforced_ = false;
+  StagePermits stage_permits_;
   base::TimePoint training_delay_end_time_;
 
   UsageMeter usage_meter_;

@@ -15,7 +15,7 @@ std::optional<uint32_t> Scheduler::count_busy_slots(const WorkerState& worker) c
   uint32_t busy_count = 0;
   uint32_t finishing_count = 0;
   for (const AttemptState& attempt : worker.attempts) {
-    if (attempt.phase == pb::ATTEMPT_PUSHING || attempt.is_reserved) continue;
+    if (attempt.is_sending() || attempt.is_reserved) continue;
     ++busy_count;
     if (timing_.get_time_to_next_grant(worker, attempt, now_) == base::Duration{0}) {
       ++finishing_count;
@@ -155,7 +155,7 @@ Constraint Scheduler::grant_unassigned_units() {
 
 // Returns nullopt if a new run of these units may start.
 std::optional<Constraint> Scheduler::find_constraint(UnitRange units) const {
-  if (!pause_reason_.empty() || runs_.size() >= max_run_count_) return Constraint::kServers;
+  if (!pause_reason_.empty()) return Constraint::kServers;
   if (protocol::get_required_min_clock(numbering_.get_unit(units.begin).clock, staleness_bound_,
                                        training_clock_count_) > min_clock_) {
     return Constraint::kWindow;

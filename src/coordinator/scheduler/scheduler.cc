@@ -231,17 +231,19 @@ void Scheduler::handle_durable_state(const protocol::JobState& state, base::Time
 
 void Scheduler::set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
 
-void Scheduler::revoke_excess_pushes(base::TimePoint now) {
+void Scheduler::revoke_newer_pushes(base::TimePoint now) {
   advance_time(now);
-  const auto is_pushing = [this](protocol::AttemptId attempt_id) {
-    WorkerState& worker = workers_.at(leases_.at(attempt_id).worker_id);
-    return worker.find_attempt(attempt_id)->phase == pb::ATTEMPT_PUSHING;
-  };
-  std::vector<UnitIndex> indexes;
-  for (const auto& [end, run] : runs_) {
-    if (std::ranges::any_of(run.value.attempt_ids, is_pushing)) indexes.push_back(run.units.begin);
+  std::map<protocol::AttemptId, WorkerState*> pushes;
+  for (auto& [worker_id, worker] : workers_) {
+    for (const AttemptState& attempt : worker.attempts) {
+      if (attempt.is_sending()) pushes[attempt.id] = &worker;
+    }
   }
-  for (; indexes.size() > max_run_count_; indexes.pop_back()) revoke_run(indexes.back());
+  if (!pushes.empty()) pushes.erase(pushes.begin());
+  for (const auto& [attempt_id, worker] : pushes) {
+    revoke_attempt(*worker, attempt_id, now_);
+    update_queues(*worker);
+  }
 }
 
 SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
@@ -440,6 +442,7 @@ void Scheduler::update_attempt(WorkerState& worker, AttemptState& attempt,
   const pb::AttemptPhase previous_phase = std::exchange(attempt.phase, reported_attempt.phase());
   const base::Duration blocked_time = std::chrono::microseconds(reported_attempt.blocked_us());
   attempt.listed_at = now_;
+  attempt.awaits_permit = !reported_attempt.announced_stage_sizes().empty();
   attempt.reported_compute_time = std::chrono::microseconds(reported_attempt.compute_us());
   attempt.pull_time = std::chrono::microseconds(reported_attempt.pulled_us());
   attempt.inactive_time = std::chrono::microseconds(reported_attempt.inactive_us());

@@ -88,11 +88,9 @@ class Scheduler {
 
   // Grants only backup attempts while reason, the status's wait_reason, is not empty.
   void set_pause_reason(std::string reason);
-  // The same while this many runs are in flight: the servers have no space for more updates.
-  void set_max_run_count(size_t count) { max_run_count_ = count; }
-  // Revokes the runs that are being pushed, except for that many of the oldest. Their updates hold
-  // space on the servers for which the oldest may be waiting.
-  void revoke_excess_pushes(base::TimePoint now);
+  // Revokes the attempts that are sending their updates, except for the oldest. They hold space on
+  // the servers for which it may be waiting.
+  void revoke_newer_pushes(base::TimePoint now);
 
   void tick(base::TimePoint now);
 
@@ -397,7 +395,6 @@ class Scheduler {
   Constraint grant_constraint_ = Constraint::kWorkers;  // What ended the last round of grants.
   UtilizationMeter utilization_;
   std::string pause_reason_;
-  size_t max_run_count_ = SIZE_MAX;
   bool has_failed_ = false;
   SchedulerEffects effects_;
   pb::JobCounters counters_;

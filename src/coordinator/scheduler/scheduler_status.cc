@@ -31,12 +31,6 @@ void Scheduler::fill_status(bool detailed, pb::JobStatus& status) const {
   status.set_useful_worker_count(estimate_useful_worker_count());
   if (is_loading()) status.set_loader_count(std::ranges::count_if(workers_, can_load));
   status.set_wait_reason(describe_wait());
-  if (status.wait_reason().empty() && grant_constraint_ == Constraint::kServers &&
-      runs_.size() >= max_run_count_) {
-    status.set_wait_reason(fmt::format(
-        "the servers' memory and disk space limit the attempts in flight to {}; add servers",
-        max_run_count_));
-  }
   failure_policy_.fill_status(workers_, now_, status);
   if (!detailed) return;
   absl::flat_hash_map<WorkerId, uint32_t> partition_counts;

@@ -43,6 +43,7 @@ struct AttemptState {
   // Its worker is late between units. Of its run's attempts, only the first to start is kept.
   bool is_start_overdue = false;
   pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
+  bool awaits_permit = false;  // See StagePermits.
   base::TimePoint granted_at;
   base::TimePoint started_at;  // The first report of a phase other than ATTEMPT_QUEUED.
   base::TimePoint listed_at;   // The last report that listed it, or else the grant.
@@ -56,6 +57,7 @@ struct AttemptState {
   std::optional<base::TimePoint> recalled_at;
 
   bool is_backup() const { return had_prior_attempt; }
+  bool is_sending() const { return phase == pb::ATTEMPT_PUSHING && !awaits_permit; }
   bool is_blocked() const { return phase == pb::ATTEMPT_PULLING || phase == pb::ATTEMPT_PUSHING; }
 
   base::Duration get_compute_time(base::TimePoint now) const {

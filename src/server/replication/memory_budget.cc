@@ -14,6 +14,14 @@ constexpr uint64_t kMaxReserveBytes = uint64_t{1} << 30;
 
 }  // namespace
 
+bool ReplyBudget::try_allocate(uint64_t byte_count) {
+  uint64_t used_bytes = used_bytes_;
+  while (has_space(used_bytes, byte_count)) {
+    if (used_bytes_.compare_exchange_weak(used_bytes, used_bytes + byte_count)) return true;
+  }
+  return false;
+}
+
 void MemoryBudget::measure_free_memory(uint64_t required_bytes) {
   if (std::exchange(is_measuring_, true)) return;
   const auto limit_bytes = std::make_shared<uint64_t>();
@@ -26,6 +34,7 @@ void MemoryBudget::measure_free_memory(uint64_t required_bytes) {
       },
       [this, limit_bytes] {
         limit_bytes_ = *limit_bytes;
+        reply_budget_->reset(get_grantable_buffer_bytes() / 4);
         is_measuring_ = false;
       });
 }
@@ -57,7 +66,7 @@ uint64_t MemoryBudget::get_grantable_bytes() const {
 
 uint64_t MemoryBudget::get_grantable_buffer_bytes() const {
   return base::subtract_saturating(get_limit_bytes(),
-                                   pool_->get_total_bytes() + get_reserve_bytes() / 2);
+                                   pool_->get_total_bytes() + get_reserve_bytes() / 4);
 }
 
 uint64_t MemoryBudget::compute_capacity_bytes(uint64_t staged_bytes) const {

@@ -1,11 +1,33 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "server/node_context.h"
 #include "table/memory_pool.h"
 
 namespace spotps::server {
+
+// Limits the pull replies that are allocated between two measurements of the memory. Thread-safe.
+class ReplyBudget {
+ public:
+  void reset(uint64_t byte_count) {
+    limit_bytes_ = byte_count;
+    used_bytes_ = 0;
+  }
+
+  // The first reply after a reset may have any size.
+  bool has_space(uint64_t byte_count) const { return has_space(used_bytes_, byte_count); }
+  bool try_allocate(uint64_t byte_count);
+
+ private:
+  bool has_space(uint64_t used_bytes, uint64_t byte_count) const {
+    return used_bytes == 0 || used_bytes + byte_count <= limit_bytes_;
+  }
+
+  std::atomic<uint64_t> limit_bytes_ = INT64_MAX;
+  std::atomic<uint64_t> used_bytes_ = 0;
+};
 
 // Tracks how much memory is left for rows, and keeps the pool's spare slabs within it. A part of
 // the process's memory is reserved for the work that is already granted when the rest runs out.
@@ -37,9 +59,11 @@ class MemoryBudget {
 
   // What attempts that are still to be granted may take.
   uint64_t get_grantable_bytes() const;
-  // The same for their buffers alone, which cannot use the pool's unused extents. They may use half
+  // The same for their buffers alone, which cannot use the pool's unused extents. They may use most
   // of the reserve, because the pool keeps its size after replicas have moved away.
   uint64_t get_grantable_buffer_bytes() const;
+
+  const std::shared_ptr<ReplyBudget>& get_reply_budget() const { return reply_budget_; }
 
   // Work that is granted, and catching up, which releases staged slices, may use most of the
   // reserve.
@@ -53,6 +77,7 @@ class MemoryBudget {
 
   NodeContext& context_;
   const std::shared_ptr<table::MemoryPool> pool_;
+  const std::shared_ptr<ReplyBudget> reply_budget_ = std::make_shared<ReplyBudget>();
   std::optional<uint64_t> limit_bytes_;  // The size to which the pool could grow.
   bool is_measuring_ = false;
   size_t pending_slab_count_ = 0;

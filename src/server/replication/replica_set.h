@@ -28,6 +28,7 @@ class ReplicaSet {
   protocol::ServerId get_server_id() const { return server_id_; }
   const ReplicaMap& get_replicas() const { return replicas_; }
   MemoryBudget& get_memory() { return memory_; }
+  const MemoryBudget& get_memory() const { return memory_; }
   const StagedUpdates& get_staged_updates() const { return staged_; }
 
   // Returns the shards of the current replicas, in ascending order.

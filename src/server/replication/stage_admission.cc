@@ -15,11 +15,9 @@ constexpr uint64_t kDecayStageCount = 64;
 // With its record's header and padding, and the marker that may follow.
 uint64_t get_wal_bytes(StageCost cost) { return cost.payload_bytes + 3 * base::kPageBytes; }
 
-// A running checkpoint or snapshot keeps a second copy of each row that changes.
-uint64_t get_row_memory_bytes(uint64_t growth_bytes) { return 2 * growth_bytes; }
-
-// An attempt's pull reply, or its stage with restored keys, exists beside the received stage.
-uint64_t get_buffer_bytes(StageCost cost) { return 2 * cost.payload_bytes; }
+// A running checkpoint or snapshot keeps a second copy of each row that changes. A stage with
+// restored keys exists beside the received one.
+constexpr uint64_t kCopyCount = 2;
 
 }  // namespace
 
@@ -41,7 +39,7 @@ std::shared_ptr<void> StageAdmission::try_admit_stage(StageCost cost) {
   const bool are_payloads_measured = get_wait_duration() >= 2 * rpc::kHeartbeatInterval;
   if (!memory_.can_allocate(
           (are_payloads_measured ? 0 : reserved_->payload_bytes + cost.payload_bytes) +
-          get_row_memory_bytes(reserved_->growth_bytes + cost.growth_bytes))) {
+          kCopyCount * (reserved_->growth_bytes + cost.growth_bytes))) {
     return start_wait(kMemoryResource);
   }
   if (!disk_.try_start_wal_write(get_wal_bytes(cost), add_padding(cost.growth_bytes)))
@@ -73,17 +71,15 @@ base::Duration StageAdmission::get_wait_duration() const {
 }
 
 uint64_t StageAdmission::estimate_attempt_bytes() const {
-  return get_buffer_bytes(recent_cost_) + get_row_memory_bytes(recent_cost_.growth_bytes);
+  return kCopyCount * (recent_cost_.payload_bytes + recent_cost_.growth_bytes);
 }
 
-uint32_t StageAdmission::count_fitting_attempts(uint64_t wal_bytes) const {
-  const uint64_t count =
-      recent_cost_.payload_bytes == 0
-          ? memory_.get_grantable_bytes() / kInitialAttemptBytes
-          : std::min({memory_.get_grantable_bytes() / estimate_attempt_bytes(),
-                      memory_.get_grantable_buffer_bytes() / get_buffer_bytes(recent_cost_),
-                      wal_bytes / (recent_cost_.payload_bytes + recent_cost_.growth_bytes)});
-  return std::clamp<uint64_t>(count, 1, UINT32_MAX);
+pb::StageBudget StageAdmission::get_budget(uint64_t wal_bytes) const {
+  pb::StageBudget budget;
+  budget.set_payload_bytes(memory_.get_grantable_buffer_bytes() / kCopyCount);
+  budget.set_total_bytes(std::min(memory_.get_grantable_bytes() / kCopyCount, wal_bytes));
+  budget.set_has_waiting_stage(!awaited_resource_.empty());
+  return budget;
 }
 
 }  // namespace spotps::server

@@ -4,6 +4,7 @@
 #include <memory>
 #include <string_view>
 
+#include "protocol/messages.pb.h"
 #include "server/replication/memory_budget.h"
 #include "server/replication/staged_updates.h"
 #include "server/storage/disk_budget.h"
@@ -15,9 +16,6 @@ namespace spotps::server {
 constexpr std::string_view kMemoryResource = "memory";
 constexpr std::string_view kDiskResource = "disk space";
 
-// What an attempt is assumed to take until a stage shows it.
-constexpr uint64_t kInitialAttemptBytes = uint64_t{64} << 20;
-
 // The most that one stage can take.
 struct StageCost {
   uint64_t payload_bytes = 0;
@@ -27,8 +25,8 @@ struct StageCost {
 StageCost compute_stage_cost(const Stage& stage, const table::TableSchema& schema);
 
 // Reserves the memory and disk space of a stage before it is written, because a committed stage
-// cannot be refused. It also tells how many attempts fit at once, so that the coordinator slows the
-// grants before any stage has to wait. See journal/admission.md.
+// cannot be refused. It also tells how much fits at once, so that the coordinator delays
+// pushes before any stage has to wait. See journal/admission.md.
 class StageAdmission {
  public:
   StageAdmission(NodeContext& context, MemoryBudget& memory, DiskBudget& disk)
@@ -51,9 +49,8 @@ class StageAdmission {
 
   // Returns the memory that one attempt like the largest recent ones takes.
   uint64_t estimate_attempt_bytes() const;
-  // Returns how many such attempts fit into the free memory and into wal_bytes: at least 1. Before
-  // the first stage it assumes kInitialAttemptBytes of memory.
-  uint32_t count_fitting_attempts(uint64_t wal_bytes) const;
+  // Returns the stages that fit into the free memory and into wal_bytes.
+  pb::StageBudget get_budget(uint64_t wal_bytes) const;
 
  private:
   struct ReservedBytes {

@@ -212,7 +212,7 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
   resources.set_disk_capacity_bytes(limits_.max_row_bytes);
   resources.set_free_memory_bytes(memory.get_free_bytes());
   resources.set_free_disk_bytes(*free_disk_bytes_);
-  resources.set_max_attempt_count(admission_.count_fitting_attempts(limits_.max_undecided_bytes));
+  *resources.mutable_stage_budget() = admission_.get_budget(limits_.max_undecided_bytes);
   const std::string_view awaited_resource = admission_.get_awaited_resource();
   if (limits_.is_limited_by_capacity) resources.set_scarce_resource(std::string(kDiskResource));
   if (!awaited_resource.empty()) resources.set_scarce_resource(std::string(awaited_resource));

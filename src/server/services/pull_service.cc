@@ -51,6 +51,7 @@ struct PullService::ReadView {
 
   std::shared_ptr<const ServiceHandle> handle;
   ComputePool compute_pool;
+  std::shared_ptr<ReplyBudget> reply_budget;
   std::shared_ptr<const table::TableSchema> schema;
   absl::flat_hash_map<protocol::ShardId, Shard> shards;
   AppliedPrefix longest_prefix;
@@ -85,6 +86,7 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
 
   // Takes constant time, and may therefore return false for a pull that has to wait.
   bool must_wait(const ReadView& view) const {
+    if (reply_bytes_ > 0 && !view.reply_budget->has_space(reply_bytes_)) return true;
     if (lagging_shard_) {
       const ReadView::Shard* const shard = view.find_shard(*lagging_shard_);
       return shard != nullptr && !meets_bound(shard->prefix, bound_);
@@ -106,7 +108,7 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
       send_reply(reply_);
       return false;
     }
-    if (lagging_shard_) {
+    if (lagging_shard_ || !view.reply_budget->try_allocate(reply_bytes_)) {
       handle_->loop_runner([service = handle_->service, self = shared_from_this()] {
         service->add_pull(self);
         service->start_due_group();
@@ -312,6 +314,7 @@ const std::shared_ptr<const PullService::ReadView>& PullService::get_view() {
   ReadView view{.handle = std::make_shared<ReadView::ServiceHandle>(
                     ReadView::ServiceHandle{this, context_.get_loop_runner()}),
                 .compute_pool = context_.get_compute_pool(),
+                .reply_budget = replicas_.get_memory().get_reply_budget(),
                 .schema = replicas_.get_schema(),
                 .longest_prefix = make_prefix(log.get_entry(log.get_base_index()))};
   view.shards.reserve(replicas_.get_replicas().size());

@@ -136,15 +136,18 @@ def test_updates_that_fit_only_one_at_a_time_pause_no_job(start_process, tmp_pat
     assert (rows.lookup(numpy.arange(250_000, dtype=numpy.uint64)) == 8).all()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/very-large-updates-abort-servers.md")
 def test_very_large_first_updates_leave_the_servers_running(start_process, tmp_path):
     wait_for_end(start_rewriting_job(start_process, tmp_path, memory_mebibytes=450, worker_count=4,
                                      key_count=600_000, clock_count=1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/small-servers-limit-computing-attempts.md")
+def test_update_that_no_server_can_receive_pauses_the_job(start_process, tmp_path):
+    group = start_rewriting_job(start_process, tmp_path, memory_mebibytes=300, worker_count=1,
+                                key_count=900_000, clock_count=1)
+    assert "is out of memory (its part of one update has" in wait_for_end(group)["failure_reason"]
+    group.check_servers_run()
+
+
 def test_small_servers_let_all_workers_compute_at_once(start_process, tmp_path):
     statement = (f"unit.clock and (pathlib.Path('{tmp_path}', "
                  "f'computing-{unit.clock}-{unit.partition}').touch(), time.sleep(60))")

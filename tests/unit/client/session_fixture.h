@@ -66,7 +66,8 @@ class SessionFixture : public testing::Test {
   void join_job(int term = 1) { welcome_worker(wait_for_hello(), term); }
 
   void send_update(const std::string& fields) {
-    send_reply(coordinator_, "worker_update { " + fields + " }");
+    send_reply(coordinator_,
+               "worker_update { max_unannounced_stage_bytes: 1000000000 " + fields + " }");
   }
 
   // Advances the time while the coordinator sends heartbeats.

@@ -355,6 +355,20 @@ TEST_F(WorkerSessionTest, ConnectsToANewServerBeforeItHasReplicas) {
   EXPECT_EQ(network_.take_messages(Message::kStageRequest).at(1).connection, probe.connection);
 }
 
+TEST_F(WorkerSessionTest, AnnouncesALargePushAndSendsItOnlyWithAPermit) {
+  start_attempt(1);
+  send_reply(coordinator_, "worker_update { max_unannounced_stage_bytes: 4 }");
+  start_push(1);
+  run_with_heartbeats(1s);
+  EXPECT_THAT(network_.take_messages(Message::kStageRequest), IsEmpty());
+  EXPECT_EQ(take_last_report().attempts(0).announced_stage_sizes(0).payload_bytes(), 5);
+
+  send_update("permitted_attempt_ids: 1");
+  EXPECT_THAT(acknowledge_stages(), ElementsAre("s0", "s1"));
+  run_with_heartbeats(1s);
+  EXPECT_THAT(take_last_report().attempts(0).announced_stage_sizes(), IsEmpty());
+}
+
 TEST_F(WorkerSessionTest, OmitsKeysOnlyForTheServerThatRetainedTheSameOnes) {
   std::vector<uint64_t> keys;
   while (keys.size() < 1000) keys.push_back(keys.size());

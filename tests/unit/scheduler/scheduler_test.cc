@@ -441,7 +441,7 @@ TEST_F(SchedulerTest, PauseStopsGrantsButNotAborts) {
   EXPECT_THAT(take_grants(2), ElementsAre(protocol::UnitId{0, 0}));
 }
 
-TEST_F(SchedulerTest, RevokesTheNewestPushesBeyondTheRunLimit) {
+TEST_F(SchedulerTest, RevokesAllButTheOldestOfThePushesThatAreBeingSent) {
   start_job(make_spec(5, 0));
   add_worker(1, 4);
   ASSERT_EQ(take_grants(1).size(), 4);
@@ -449,16 +449,13 @@ TEST_F(SchedulerTest, RevokesTheNewestPushesBeyondTheRunLimit) {
   for (uint32_t partition = 0; partition < 4; ++partition) {
     pb::WorkerReport::Attempt& attempt = *report.add_attempts();
     attempt.set_attempt_id(attempt_ids_.at({0, partition}));
-    attempt.set_phase(partition % 3 == 0 ? pb::ATTEMPT_COMPUTING : pb::ATTEMPT_PUSHING);
+    attempt.set_phase(partition == 0 ? pb::ATTEMPT_COMPUTING : pb::ATTEMPT_PUSHING);
+    if (partition == 3) attempt.add_announced_stage_sizes();
   }
   scheduler_->handle_report(1, report, now_);
-  scheduler_->set_max_run_count(1);
-  scheduler_->revoke_excess_pushes(now_);
+  scheduler_->revoke_newer_pushes(now_);
   EXPECT_THAT(scheduler_->take_effects(now_).aborted_attempt_ids,
               ElementsAre(attempt_ids_.at({0, 2})));
-  pb::JobStatus status;
-  scheduler_->fill_status(false, status);
-  EXPECT_THAT(status.wait_reason(), testing::HasSubstr("limit the attempts in flight to 1;"));
 }
 
 TEST_F(SchedulerTest, PauseSparesTheBackupOfAStuckAttempt) {

@@ -206,13 +206,15 @@ TEST_F(ServerNodeTest, AStageWaitsForMemoryWithoutLookingLikeAStalledDisk) {
   EXPECT_EQ(last_report_.sync_stall_ms(), 0);
   EXPECT_EQ(last_report_.resources().scarce_resource(), "memory");
   EXPECT_EQ(last_report_.resources().exhausted_resource(), "memory");
-  EXPECT_EQ(last_report_.resources().max_attempt_count(), 1);
+  EXPECT_TRUE(last_report_.resources().stage_budget().has_waiting_stage());
+  EXPECT_EQ(last_report_.resources().stage_budget().total_bytes(), 0);
 
   free_bytes = uint64_t{1} << 30;
   run_for(300ms);
   EXPECT_EQ(find_stage_outcome(request_id), pb::StageReply::DURABLE);
   EXPECT_FALSE(last_report_.overloaded());
-  EXPECT_GT(last_report_.resources().max_attempt_count(), 1000);
+  EXPECT_FALSE(last_report_.resources().stage_budget().has_waiting_stage());
+  EXPECT_GT(last_report_.resources().stage_budget().total_bytes(), 100 << 20);
   commit_attempt(attempt_id);
   EXPECT_EQ(pull_latest_value(), 7);
 }

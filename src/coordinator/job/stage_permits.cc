@@ -1,0 +1,88 @@
+#include "coordinator/job/stage_permits.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "rpc/timing.h"
+
+namespace spotps::coordinator {
+namespace {
+
+// The budgets then exclude whatever has arrived. So a worker that cannot reach a server delays
+// other pushes, its backup's included, for no longer.
+constexpr base::Duration kReservationTimeout = 2 * rpc::kNodeTimeout;
+
+void add_sizes(const std::vector<pb::StageSize>& sizes, std::vector<pb::StageSize>& sums) {
+  for (size_t index = 0; index < std::min(sizes.size(), sums.size()); ++index) {
+    sums[index].set_payload_bytes(sums[index].payload_bytes() + sizes[index].payload_bytes());
+    sums[index].set_total_bytes(sums[index].total_bytes() + sizes[index].total_bytes());
+  }
+}
+
+}  // namespace
+
+void StagePermits::set_budgets(std::vector<std::optional<pb::StageBudget>> budgets) {
+  budgets_ = std::move(budgets);
+  min_budget_bytes_ = UINT64_MAX;
+  for (const std::optional<pb::StageBudget>& budget : budgets_) {
+    if (!budget) continue;
+    const uint64_t budget_bytes = std::min(budget->payload_bytes(), budget->total_bytes());
+    min_budget_bytes_ = std::min(min_budget_bytes_, budget->has_waiting_stage() ? 0 : budget_bytes);
+  }
+}
+
+uint64_t StagePermits::get_max_unannounced_bytes(size_t attempt_count) const {
+  return min_budget_bytes_ / 2 / std::max<size_t>(attempt_count, 1);
+}
+
+void StagePermits::add_request(protocol::AttemptId attempt_id,
+                               const google::protobuf::RepeatedPtrField<pb::StageSize>& sizes) {
+  requests_[attempt_id].assign(sizes.begin(), sizes.end());
+}
+
+std::vector<protocol::AttemptId> StagePermits::take_permits(base::TimePoint now) {
+  oversized_stage_.reset();
+  std::vector<protocol::AttemptId> attempt_ids;
+  if (requests_.empty()) return attempt_ids;
+  Sizes reserved_sizes(budgets_.size());
+  for (const auto& [attempt_id, permit] : permits_) {
+    if (now - permit.start_time < kReservationTimeout) add_sizes(permit.sizes, reserved_sizes);
+    if (requests_.erase(attempt_id) > 0) attempt_ids.push_back(attempt_id);
+  }
+  while (!requests_.empty() && has_space(requests_.begin()->second, reserved_sizes)) {
+    auto request = requests_.extract(requests_.begin());
+    add_sizes(request.mapped(), reserved_sizes);
+    permits_[request.key()] = {std::move(request.mapped()), now};
+    attempt_ids.push_back(request.key());
+  }
+  return attempt_ids;
+}
+
+// A stage that is alone on a server needs space only for its payload. Its rows may exist already,
+// and otherwise the server keeps it waiting and reports the shortage.
+bool StagePermits::has_space(const Sizes& sizes, const Sizes& reserved_sizes) {
+  for (protocol::ServerId id = 0; id < std::min(sizes.size(), budgets_.size()); ++id) {
+    const std::optional<pb::StageBudget>& budget = budgets_[id];
+    const pb::StageSize& size = sizes[id];
+    const pb::StageSize& reserved = reserved_sizes[id];
+    if (!budget || size.payload_bytes() == 0) continue;
+    if (budget->has_waiting_stage()) return false;
+    if (reserved.payload_bytes() == 0) {
+      if (size.payload_bytes() <= budget->payload_bytes()) continue;
+      if (permits_.empty()) oversized_stage_ = {id, size.payload_bytes()};
+      return false;
+    }
+    if (reserved.payload_bytes() + size.payload_bytes() > budget->payload_bytes() / 2 ||
+        reserved.total_bytes() + size.total_bytes() > budget->total_bytes() / 2) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool StagePermits::has_waiting_stage() const {
+  return std::ranges::any_of(
+      budgets_, [](const auto& budget) { return budget && budget->has_waiting_stage(); });
+}
+
+}  // namespace spotps::coordinator

@@ -1,0 +1,95 @@
+#include "coordinator/job/stage_permits.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "rpc/timing.h"
+
+namespace spotps::coordinator {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+pb::StageBudget make_budget(uint64_t payload_bytes, uint64_t total_bytes,
+                            bool has_waiting_stage = false) {
+  pb::StageBudget budget;
+  budget.set_payload_bytes(payload_bytes);
+  budget.set_total_bytes(total_bytes);
+  budget.set_has_waiting_stage(has_waiting_stage);
+  return budget;
+}
+
+class StagePermitsTest : public testing::Test {
+ protected:
+  // The rows take as much as the payload.
+  void add_request(protocol::AttemptId attempt_id, const std::vector<uint64_t>& payload_sizes) {
+    google::protobuf::RepeatedPtrField<pb::StageSize> sizes;
+    for (const uint64_t payload_bytes : payload_sizes) {
+      pb::StageSize& size = *sizes.Add();
+      size.set_payload_bytes(payload_bytes);
+      size.set_total_bytes(2 * payload_bytes);
+    }
+    permits_.add_request(attempt_id, sizes);
+  }
+
+  void end_attempt(protocol::AttemptId ended_id) {
+    permits_.remove_attempts([&](protocol::AttemptId id) { return id == ended_id; });
+  }
+
+  StagePermits permits_;
+  base::TimePoint now_;
+};
+
+TEST_F(StagePermitsTest, UnannouncedPushesShareHalfOfTheSmallestBudget) {
+  permits_.set_budgets({make_budget(1000, 800), std::nullopt, make_budget(900, 2000)});
+  EXPECT_EQ(permits_.get_max_unannounced_bytes(4), 100);
+  permits_.set_budgets({make_budget(1000, 800, /*has_waiting_stage=*/true)});
+  EXPECT_EQ(permits_.get_max_unannounced_bytes(4), 0);
+}
+
+TEST_F(StagePermitsTest, NoAttemptOvertakesAnOlderOne) {
+  permits_.set_budgets({make_budget(1000, 400), make_budget(1000, 4000)});
+  add_request(4, {1, 1});
+  add_request(3, {50, 100});
+  add_request(2, {40, 200});
+  add_request(1, {40, 200});
+  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1, 2));
+  EXPECT_EQ(permits_.get_waiting_count(), 2);
+  end_attempt(2);
+  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(3, 4));
+}
+
+TEST_F(StagePermitsTest, RepeatsALostPermitWithoutReservingItTwice) {
+  permits_.set_budgets({make_budget(400, 1000)});
+  add_request(1, {100});
+  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1));
+  add_request(1, {100});
+  add_request(2, {100});
+  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1, 2));
+}
+
+TEST_F(StagePermitsTest, AStuckPushDelaysOthersOnlyWhileAServerLacksSpace) {
+  permits_.set_budgets({make_budget(100, 0)});
+  add_request(1, {100});
+  add_request(2, {100});
+  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1));
+  now_ += rpc::kReassignmentDeadline / 4;
+  permits_.set_budgets({make_budget(100, 0, /*has_waiting_stage=*/true)});
+  EXPECT_THAT(permits_.take_permits(now_), IsEmpty());
+  permits_.set_budgets({make_budget(100, 0)});
+  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(2));
+}
+
+TEST_F(StagePermitsTest, NamesAStageThatDoesNotFitAlone) {
+  permits_.set_budgets({make_budget(0, 0), make_budget(100, 100)});
+  add_request(1, {0, 101});
+  EXPECT_THAT(permits_.take_permits(now_), IsEmpty());
+  EXPECT_EQ(permits_.get_oversized_stage().value().server_id, 1);
+  add_request(1, {0, 60});
+  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1));
+  EXPECT_FALSE(permits_.get_oversized_stage());
+}
+
+}  // namespace
+}  // namespace spotps::coordinator
