@@ -83,3 +83,6 @@ An update that one server cannot receive even alone pauses the job, with its siz
 | A permit for every push | Not built. It would add a round trip to runs of `lr` that take milliseconds. |
 | A permit that lasts as long as its attempt | Not built. With space for one push, a worker that reaches no server would block its own backup. A permit counts for 2 s; the servers' budgets then show what has arrived. |
 | Buffers may use half of the reserve, as before | Failed. After replicas had moved away, the pool kept its size, and a lone update of 5 MiB paused the job again. They may now use three quarters. |
+
+The additional messages exposed an older fault in simulation seed 7079, whose network resets connections at random messages. A unit lost its worker's connection eight times, and
+the job paused with "it may crash the worker". A process that reconnects has not crashed, so its losses are now withdrawn.

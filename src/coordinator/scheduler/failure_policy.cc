@@ -73,6 +73,11 @@ void FailurePolicy::add_worker(WorkerState& worker, base::TimePoint now) {
   }
 }
 
+void FailurePolicy::withdraw_losses(const WorkerState& worker) {
+  for (auto& [index, history] : units_)
+    history.loss_count -= std::erase(history.lost_process_nonces, worker.process_nonce);
+}
+
 void FailurePolicy::remove_worker(WorkerState& worker, std::span<const UnitTask> lost_tasks,
                                   bool has_healthier_worker, base::TimePoint now) {
   update_exposure(now);
@@ -194,8 +199,10 @@ void FailurePolicy::record_loss(const WorkerState& worker, const UnitTask& task,
                                 base::TimePoint now) {
   UnitHistory& history = units_[task.units.begin];
   record_fault(history, now);
+  history.lost_process_nonces.push_back(worker.process_nonce);
   if (history.loss_count++ == 0) {
     history.fleet_exposure_at_first_loss = fleet_exposure_;
+    history.lost_attempt_seconds = 0;
     return;
   }
   // The worker of a very short attempt may have been gone before the grant.

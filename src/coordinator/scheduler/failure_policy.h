@@ -49,6 +49,8 @@ class FailurePolicy {
         suspects_held_until_(now) {}
 
   void add_worker(WorkerState& worker, base::TimePoint now);
+  // The worker's process has reconnected, so no unit has crashed it.
+  void withdraw_losses(const WorkerState& worker);
   // has_healthier_worker: another worker is known to complete or to survive its tasks.
   void remove_worker(WorkerState& worker, std::span<const UnitTask> lost_tasks,
                      bool has_healthier_worker, base::TimePoint now);
@@ -110,8 +112,9 @@ class FailurePolicy {
 
     // This group omits workers that may be the cause of their own departure.
     uint32_t loss_count = 0;
-    Exposure fleet_exposure_at_first_loss;  // Negative if that preceded this term.
-    double lost_attempt_seconds = 0;        // After the first loss.
+    std::vector<uint64_t> lost_process_nonces;  // Of the losses in this term.
+    Exposure fleet_exposure_at_first_loss;      // Negative if that preceded this term.
+    double lost_attempt_seconds = 0;            // After the first loss.
   };
 
   void reset_failures(UnitHistory& history);

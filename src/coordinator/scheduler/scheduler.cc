@@ -113,6 +113,7 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
   worker.check_index = worker_checks_.size();
   worker_checks_.push_back({now_, &worker});
   worker.name = hello.name();
+  worker.process_nonce = hello.process_nonce();
   worker.is_loader = worker.can_load = hello.is_loader();
   worker.core_count = std::max(hello.core_count(), 1U);
   worker.pipeline_depth = std::clamp(hello.pipeline_depth(), 1U, kMaxPipelineDepth);
@@ -125,7 +126,10 @@ void Scheduler::add_worker(WorkerId worker_id, const pb::WorkerHello& hello, bas
       worker.pipeline_depth = std::min(worker.pipeline_depth, spec_.max_pipeline_depth());
     }
     ++trainer_count_;
-    if (hello.term() != 0) record_rejoin(hello);
+    if (hello.term() != 0) {
+      record_rejoin(hello);
+      failure_policy_.withdraw_losses(worker);
+    }
     slot_count_ += worker.pipeline_depth;
     if (fixed_assignment_) {
       fixed_assignment_->add_worker(worker.id, now_);

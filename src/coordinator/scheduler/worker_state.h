@@ -89,6 +89,7 @@ struct ReadState {
 struct WorkerState {
   WorkerId id = kNoWorker;
   std::string name;
+  uint64_t process_nonce = 0;
   bool is_loader = false;
   bool can_load = false;
   uint32_t core_count = 1;

@@ -458,6 +458,29 @@ TEST_F(SchedulerTest, RevokesAllButTheOldestOfThePushesThatAreBeingSent) {
               ElementsAre(attempt_ids_.at({0, 2})));
 }
 
+TEST_F(SchedulerTest, OnlyProcessesThatNeverReconnectCountAgainstAUnit) {
+  for (const bool reconnects : {false, true}) {
+    start_job(make_spec(1, 0));
+    bool has_paused = false;
+    for (WorkerId worker_id = 1; worker_id <= 30 && !has_paused; ++worker_id) {
+      pb::WorkerHello hello;
+      hello.set_name(fmt::format("worker{}", worker_id));
+      hello.set_term(reconnects && worker_id > 1 ? 1 : 0);
+      hello.set_process_nonce(reconnects ? 7 : worker_id);
+      scheduler_->add_worker(worker_id, hello, now_);
+      scheduler_->set_pause_reason("idle time");
+      now_ += 10s;
+      scheduler_->handle_report(worker_id, {}, now_);
+      scheduler_->tick(now_);
+      scheduler_->set_pause_reason("");
+      ASSERT_EQ(take_grants(worker_id).size(), 1);
+      scheduler_->remove_worker(worker_id, now_);
+      has_paused = scheduler_->take_effects(now_).job_pause.has_value();
+    }
+    EXPECT_EQ(has_paused, !reconnects);
+  }
+}
+
 TEST_F(SchedulerTest, PauseSparesTheBackupOfAStuckAttempt) {
   start_job(make_spec(2, 0));
   add_worker(1, 1);
