@@ -59,6 +59,8 @@ struct WorkerOptions {
   // The budget for fetched and prepared input. 0 selects half of the memory that the process may
   // use.
   uint64_t input_memory_bytes = 0;
+  // The worker prefers to pull from servers of this zone. Empty selects $SPOTPS_ZONE, or else none.
+  std::string zone;
 };
 
 // A process's membership in a job. A background thread does all network I/O and sends heartbeats.

@@ -84,6 +84,8 @@ void add_schedule_options(OptionGroup group, submit::JobOptions& options) {
                  "Workers that `train` starts; no plan depends on it")
       ->capture_default_str();
   group.add_count("--servers", options.server_count, "Servers at the start")->capture_default_str();
+  group.add_count("--replicas", options.replica_count, "Copies of each shard: 2 or 3")
+      ->capture_default_str();
   group.add_count("--staleness", options.staleness_bound, "Staleness bound, in clocks")
       ->capture_default_str();
   group.add_count("--partitions", options.partition_count,

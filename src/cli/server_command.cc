@@ -163,6 +163,11 @@ void add_server_command(CLI::App& app) {
   command.add_option("--machine", arguments->server.machine,
                      "Failure domain; a shard's replicas never share one (default: the host name)");
   command
+      .add_option(
+          "--zone", arguments->server.zone,
+          "Availability zone; a shard's replicas are in different ones if there are several")
+      ->envname("SPOTPS_ZONE");
+  command
       .add_option("--staging-budget", arguments->server.staged_bytes_budget,
                   "Grants stop while unapplied updates take more memory than this (default: 2GiB)")
       ->type_name("SIZE")

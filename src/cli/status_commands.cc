@@ -115,14 +115,14 @@ Status wait_until_drained(client::OperatorClient& client, const DrainOptions& op
                         options.server_name);
     }
     const size_t machine_count = count_target_machines(status);
-    shortage_duration = machine_count < protocol::kReplicaCount
+    shortage_duration = machine_count < status.replica_count()
                             ? shortage_duration + rpc::kPollInterval
                             : base::Duration::zero();
     if (shortage_duration >= rpc::kReassignmentDeadline) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} must keep running: other live servers remain on {} machine, and {} are "
                         "required. Its drain continues once a server starts",
-                        options.server_name, machine_count, protocol::kReplicaCount);
+                        options.server_name, machine_count, status.replica_count());
     }
     if (std::exchange(logged_replica_count, server->replica_count()) != server->replica_count()) {
       spdlog::info("{} is {} and has {} replicas; {} shards are moving", options.server_name,

@@ -140,6 +140,10 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
       {"Shards",
        fmt::format("{}, of which {} are under-replicated and {} are moving", status.shard_count(),
                    status.under_replicated_shard_count(), status.moving_shard_count())});
+  if (status.log_only_shard_count() > 0) {
+    table.push_back({"", fmt::format("{} wait for a server to restart before they are copied",
+                                     status.log_only_shard_count())});
+  }
   if (const auto cost = client::compute_worker_cost(status)) {
     table.push_back(
         {"Cost", fmt::format("{:.2f} on spot, {:.2f} on demand, {:.2f} saved", cost->spot,
@@ -148,6 +152,7 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
 }
 
 void add_resource_rows(const pb::JobStatus& status, Table& table) {
+  if (!status.zone_warning().empty()) table.push_back({"Zones", status.zone_warning()});
   if (!status.worker_limit_reason().empty())
     table.push_back({"Limit", status.worker_limit_reason()});
   for (const pb::ServerStatus& server : status.servers()) {
@@ -169,14 +174,17 @@ Table make_server_table(const pb::JobStatus& status) {
                   "STAGED", "FREE MEMORY", "FREE DISK", "SHARE", "MS/PUSH"}};
   for (const pb::ServerStatus& server : status.servers()) {
     const bool is_measured = server.free_memory_bytes() + server.free_disk_bytes() > 0;
-    table.push_back({server.name(), server.address(), server.machine(), server.state(),
-                     fmt::format("{}/{}", server.synced_replica_count(), server.replica_count()),
-                     std::to_string(server.applied_index()), base::format_count(server.row_count()),
-                     format_bytes(server.table_bytes()), format_bytes(server.staged_bytes()),
-                     is_measured ? format_bytes(server.free_memory_bytes()) : "-",
-                     is_measured ? format_bytes(server.free_disk_bytes()) : "-",
-                     fmt::format("{:.0f}%", 100 * server.share()),
-                     fmt::format("{:.1f}", 1000 * server.push_latency_seconds())});
+    table.push_back(
+        {server.name(), server.address(),
+         server.zone().empty() ? server.machine() : server.zone() + "/" + server.machine(),
+         server.state(),
+         fmt::format("{}/{}", server.synced_replica_count(), server.replica_count()),
+         std::to_string(server.applied_index()), base::format_count(server.row_count()),
+         format_bytes(server.table_bytes()), format_bytes(server.staged_bytes()),
+         is_measured ? format_bytes(server.free_memory_bytes()) : "-",
+         is_measured ? format_bytes(server.free_disk_bytes()) : "-",
+         fmt::format("{:.0f}%", 100 * server.share()),
+         fmt::format("{:.1f}", 1000 * server.push_latency_seconds())});
   }
   // Shorter names first, so that server-9 precedes server-10.
   std::ranges::sort(table.begin() + 1, table.end(), {},

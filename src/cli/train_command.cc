@@ -30,11 +30,6 @@ struct TrainArguments {
 };
 
 Status validate_arguments(const TrainArguments& arguments) {
-  if (arguments.job.server_count < 2) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--servers is {}; expected at least 2, because each shard has two replicas",
-                      arguments.job.server_count);
-  }
   if (arguments.job.model != "custom" && !arguments.launch.worker_command.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--worker-command requires --model custom, not --model {}",
@@ -43,6 +38,11 @@ Status validate_arguments(const TrainArguments& arguments) {
   if (arguments.run.output_directory.empty())
     return {ErrorCode::kInvalidArgument, "--output is empty"};
   RETURN_IF_ERROR(submit::validate_job_options(arguments.job).status());
+  if (arguments.launch.zone_count > arguments.job.server_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--zones is {}; expected at most --servers, which is {}",
+                      arguments.launch.zone_count, arguments.job.server_count);
+  }
   return validate_dashboard_address(arguments.dashboard_address);
 }
 
@@ -137,6 +137,12 @@ void add_train_command(CLI::App& app) {
                   "With 1, the commit log has a single copy")
       ->check(CLI::IsMember({1, 3}))
       ->capture_default_str()
+      ->group(kGroup);
+  command
+      .add_option("--zones", launch.zone_count,
+                  "Puts the server, coordinator and worker with index i in zone i % N")
+      ->type_name("N")
+      ->check(CLI::Range(1U, protocol::kMaxServerCount))
       ->group(kGroup);
   // Off by default: loopback traffic does not leave the machine, and TLS costs throughput. Turn it
   // on where other users of the machine must be kept out. See journal/credentials.md.

@@ -64,6 +64,10 @@ void add_worker_command(CLI::App& app) {
                   "Name shown in status (default: <host name>:<pid>)")
       ->envname("SPOTPS_WORKER_NAME");
   command
+      .add_option("--zone", arguments->worker.zone,
+                  "Availability zone; the worker prefers to pull from its servers")
+      ->envname("SPOTPS_ZONE");
+  command
       .add_option("--threads", arguments->thread_count,
                   "Threads that read and compute (default: the cores that the process may use)")
       ->check(CLI::Range(1, kMaxThreadCount));

@@ -56,7 +56,7 @@ protocol::ServerId PullRouter::choose_replica(
     });
     return std::tuple(replica.server_id() == previous_server_id,
                       channels_.has_failed_recently(replica.server_id()), !replica.synced(),
-                      is_slow);
+                      is_slow, channels_.is_in_other_zone(replica.server_id()));
   };
   return std::ranges::min_element(replicas, {}, get_rank)->server_id();
 }

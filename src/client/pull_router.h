@@ -14,8 +14,9 @@ namespace spotps::client {
 
 using PullCallback = absl::AnyInvocable<void(Result<PulledValues>)>;
 
-// Reads each shard from one replica, and moves to the other one on NOT_READY, a closed connection
-// or a timeout. It retries until it has every shard or a server refuses the request.
+// Reads each shard from one replica, in the worker's zone unless that one is much slower. It moves
+// to another on NOT_READY, a closed connection or a timeout. It retries until it has every shard or
+// a server refuses the request.
 //
 // A connection closes if too many bytes are queued on it, so large pulls take turns.
 class PullRouter {

@@ -57,6 +57,20 @@ std::optional<bool> are_digests_equal(const DigestHistory& left, const DigestHis
   return std::nullopt;
 }
 
+// Returns nullopt if no replica differs from the first, and one cannot be compared with it.
+std::optional<bool> are_replicas_equal(const pb::ShardMap& map, protocol::ShardId shard,
+                                       DigestHistories& histories) {
+  const auto& replicas = map.shards(shard).replicas();
+  std::optional<bool> result = true;
+  for (int index = 1; index < replicas.size() && result != false; ++index) {
+    const std::optional<bool> is_equal =
+        are_digests_equal(histories[{shard, replicas[0].server_id()}],
+                          histories[{shard, replicas[index].server_id()}]);
+    if (is_equal != true) result = is_equal;
+  }
+  return result;
+}
+
 }  // namespace
 
 Result<ReplicaComparison> compare_replicas(const ClusterAccess& cluster, const pb::JobReply& job,
@@ -71,9 +85,7 @@ Result<ReplicaComparison> compare_replicas(const ClusterAccess& cluster, const p
     RETURN_IF_ERROR(
         collect_digests(cluster, job, comparison.uncompared_shards, timeout, histories));
     for (const protocol::ShardId shard : std::exchange(comparison.uncompared_shards, {})) {
-      const auto& replicas = job.shard_map().shards(shard).replicas();
-      const std::optional<bool> is_equal = are_digests_equal(
-          histories[{shard, replicas[0].server_id()}], histories[{shard, replicas[1].server_id()}]);
+      const std::optional<bool> is_equal = are_replicas_equal(job.shard_map(), shard, histories);
       if (!is_equal) {
         comparison.uncompared_shards.push_back(shard);
       } else if (*is_equal) {

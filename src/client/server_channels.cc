@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/messaging.h"
+#include "protocol/shard_map.h"
 #include "rpc/timing.h"
 
 namespace spotps::client {
@@ -55,7 +56,9 @@ void ServerChannels::update_shard_map(uint64_t job_id, const pb::ShardMap& map) 
       channel.waiting_since = channel.next_probe_time = std::nullopt;
     if (!has_restarted && (channel.has_replicas || !had_replicas)) continue;
     disconnect_server(server_id);
-    channel = {.has_replicas = has_replicas[server_id], .incarnation = server.incarnation()};
+    channel = {.has_replicas = has_replicas[server_id],
+               .incarnation = server.incarnation(),
+               .is_in_other_zone = protocol::is_other_zone(options_.zone, server.zone())};
     if (!channel.has_replicas && !server.draining()) {
       channel.next_probe_time = clock_.now();
     }
@@ -171,6 +174,7 @@ void ServerChannels::take_usage(pb::WorkerReport& report) {
   }
   report.mutable_usage()->set_sent_bytes(std::exchange(sent_bytes_, 0));
   report.mutable_usage()->set_received_bytes(std::exchange(received_bytes_, 0));
+  report.mutable_usage()->set_cross_zone_bytes(std::exchange(cross_zone_bytes_, 0));
 }
 
 void ServerChannels::handle_message(net::ConnectionId connection, const pb::Message& message,
@@ -196,7 +200,8 @@ void ServerChannels::handle_message(net::ConnectionId connection, const pb::Mess
     channel.stage_wait += channel.stage_latency;
     ++channel.stage_reply_count;
   }
-  received_bytes_ += payload.span().size();
+  received_bytes_ += payload.size();
+  if (channel.is_in_other_zone) cross_zone_bytes_ += payload.size();
   finish_request(message.request_id(), status, message, std::move(payload));
 }
 
@@ -268,7 +273,10 @@ void ServerChannels::transmit_request(Request& request) {
     channel.connect_time = clock_.now();
     server_ids_[channel.connection] = request.server_id;
   }
-  for (const base::Buffer& part : request.payload_parts) sent_bytes_ += part.span().size();
+  for (const base::Buffer& part : request.payload_parts) {
+    sent_bytes_ += part.size();
+    if (channel.is_in_other_zone) cross_zone_bytes_ += part.size();
+  }
   protocol::send_message(transport_, channel.connection, request.message, request.payload_parts);
 }
 

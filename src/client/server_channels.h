@@ -53,6 +53,9 @@ class ServerChannels {
   // The handler is not called. Ignores a request that has finished.
   void cancel_request(RequestId request_id) { requests_.erase(request_id); }
 
+  bool is_in_other_zone(protocol::ServerId server_id) const {
+    return channels_[server_id].is_in_other_zone;
+  }
   bool has_failed_recently(protocol::ServerId server_id) const;
   std::vector<protocol::ServerId> list_unresponsive_servers() const;
 
@@ -80,6 +83,7 @@ class ServerChannels {
   struct Channel {
     bool has_replicas = false;
     uint64_t incarnation = 0;
+    bool is_in_other_zone = false;
     net::ConnectionId connection = 0;
     base::TimePoint connect_time;
     bool is_backing_off = false;
@@ -135,6 +139,7 @@ class ServerChannels {
   RequestId next_request_id_ = 1;
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
+  uint64_t cross_zone_bytes_ = 0;
   bool is_stopped_ = false;
 };
 

@@ -12,6 +12,7 @@ namespace spotps::client {
 struct WorkerSessionOptions {
   std::vector<std::string> coordinators;  // Not empty.
   std::string name;
+  std::string zone;  // Empty for none.
   bool is_loader = false;
   uint32_t pipeline_depth = 1;
   uint32_t max_run_length = 1;

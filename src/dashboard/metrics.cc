@@ -112,6 +112,8 @@ void add_usage_metrics(const pb::JobStatus& status, MetricList& metrics) {
   metrics.add_series("worker_sent_bytes_total", "Payloads sent to servers.", usage.sent_bytes());
   metrics.add_series("worker_received_bytes_total", "Payloads received from servers.",
                      usage.received_bytes());
+  metrics.add_series("worker_cross_zone_bytes_total",
+                     "Payloads exchanged with servers of other zones.", usage.cross_zone_bytes());
 }
 
 void add_server_metrics(const pb::JobStatus& status, MetricList& metrics) {

@@ -17,7 +17,8 @@ using ShardId = uint32_t;
 // The clock of the units that load a warm-start model.
 constexpr Clock kLoadClock = -1;
 
-constexpr int kReplicaCount = 2;
+constexpr uint32_t kMinReplicaCount = 2;
+constexpr uint32_t kMaxReplicaCount = 3;
 constexpr uint32_t kMaxServerCount = 512;
 constexpr uint32_t kMaxShardCount = 4096;
 

@@ -82,7 +82,7 @@ class JobState {
   // must log every attempt that it grants as committed or aborted, or memory grows.
   AttemptOutcome get_attempt_outcome(AttemptId attempt_id) const;
 
-  // Counts the shards with fewer than kReplicaCount synced replicas.
+  // Counts the shards that are not fully synced.
   uint32_t count_under_replicated_shards() const;
 
  private:

@@ -30,6 +30,8 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kUploadReply:
     case Message::kLookupReply:
     case Message::kReplicaQueryReply:
+    case Message::kSliceRequest:
+    case Message::kSliceReply:
       return is_server;
     case Message::kSnapshotRequest:
     case Message::kReplicaQuery:

@@ -14,15 +14,22 @@ void place_replicas(const pb::ShardMapChanged::Placement& placement, LogIndex lo
     auto& replica = *placed.add_replicas();
     if (const auto* kept = find_replica(shard, server_id)) {
       replica = *kept;
+      if (std::ranges::count(placement.copying_server_ids(), server_id) > 0 ||
+          std::ranges::count(placement.server_ids(), replica.absent_server_id()) > 0) {
+        replica.clear_absent_server_id();
+      }
     } else {
       replica.set_server_id(server_id);
       replica.set_join_index(log_index);
       replica.set_synced(is_first_map);
+      if (placement.has_absent_server_id())
+        replica.set_absent_server_id(placement.absent_server_id());
     }
   }
   for (const ServerId server_id : list_holders(shard)) {
     if (find_replica(placed, server_id) == nullptr) placed.add_retired_server_ids(server_id);
   }
+  *placed.mutable_restarted_server_ids() = shard.restarted_server_ids();
   shard = std::move(placed);
 }
 
@@ -43,13 +50,29 @@ std::vector<ServerId> list_holders(const pb::ShardMap::Shard& shard) {
   return holders;
 }
 
+std::vector<int> count_replicas(const pb::ShardMap& map) {
+  std::vector<int> replica_counts(map.servers_size());
+  for (const auto& shard : map.shards()) {
+    for (const auto& replica : shard.replicas()) ++replica_counts[replica.server_id()];
+  }
+  return replica_counts;
+}
+
 bool is_colocated(const pb::ShardMap& map, const pb::ShardMap::Shard& shard) {
-  return map.servers(shard.replicas(0).server_id()).machine() ==
-         map.servers(shard.replicas(1).server_id()).machine();
+  const auto get_machine = [&](int index) -> const std::string& {
+    return map.servers(shard.replicas(index).server_id()).machine();
+  };
+  for (int right = 1; right < shard.replicas_size(); ++right) {
+    for (int left = 0; left < right; ++left) {
+      if (get_machine(left) == get_machine(right)) return true;
+    }
+  }
+  return false;
 }
 
 bool is_fully_synced(const pb::ShardMap& map, const pb::ShardMap::Shard& shard) {
-  return std::ranges::count_if(shard.replicas(), &pb::ShardMap::Replica::synced) >= kReplicaCount &&
+  return !shard.replicas().empty() &&
+         std::ranges::all_of(shard.replicas(), &pb::ShardMap::Replica::synced) &&
          !is_colocated(map, shard);
 }
 
@@ -61,10 +84,15 @@ void apply_server_started(const pb::ServerStarted& record, LogIndex log_index, p
   server.set_name(record.name());
   server.set_address(record.address());
   server.set_machine(record.machine());
+  server.set_zone(record.zone());
   server.set_process_nonce(record.process_nonce());
   server.set_incarnation(log_index);
   server.set_draining(record.draining());
   for (auto& shard : *map.mutable_shards()) {
+    if (std::ranges::count(list_holders(shard), record.server_id()) >
+        std::ranges::count(shard.restarted_server_ids(), record.server_id())) {
+      shard.add_restarted_server_ids(record.server_id());
+    }
     for (auto& replica : *shard.mutable_replicas()) {
       if (replica.server_id() != record.server_id()) continue;
       replica.set_join_index(log_index);
@@ -98,9 +126,12 @@ void apply_replicas_synced(const pb::ReplicasSynced& record, pb::ShardMap& map) 
       if (replica.server_id() == record.server_id() &&
           replica.join_index() <= record.durable_indexes(index)) {
         replica.set_synced(true);
+        replica.clear_absent_server_id();
       }
     }
-    if (is_fully_synced(map, shard)) shard.clear_retired_server_ids();
+    if (!is_fully_synced(map, shard)) continue;
+    shard.clear_retired_server_ids();
+    shard.clear_restarted_server_ids();
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <string_view>
 #include <vector>
 
 #include "protocol/identifiers.h"
@@ -7,17 +9,36 @@
 
 namespace spotps::protocol {
 
+inline uint32_t get_replica_count(const pb::JobSpec& spec) {
+  return std::max(spec.replica_count(), kMinReplicaCount);
+}
+
+inline uint32_t get_replica_count(const pb::ShardMap& map) {
+  return map.shards().empty() ? kMinReplicaCount : map.shards(0).replicas_size();
+}
+
+// An empty name is no zone, so it is neither the same as another nor different from one.
+inline bool is_same_zone(std::string_view left, std::string_view right) {
+  return !left.empty() && left == right;
+}
+inline bool is_other_zone(std::string_view left, std::string_view right) {
+  return !left.empty() && !right.empty() && left != right;
+}
+
 // Returns the shard's current replica on server_id, or nullptr.
 const pb::ShardMap::Replica* find_replica(const pb::ShardMap::Shard& shard, ServerId server_id);
 
 // Returns the servers that may have the shard's data: current replicas first, then retired ones.
 std::vector<ServerId> list_holders(const pb::ShardMap::Shard& shard);
 
-// Returns whether the shard's two replicas are on one machine, which happens when a server restarts
-// on another machine.
+// Returns the number of current replicas on each server.
+std::vector<int> count_replicas(const pb::ShardMap& map);
+
+// Returns whether two replicas of the shard are on one machine, which happens when a server
+// restarts on another machine.
 bool is_colocated(const pb::ShardMap& map, const pb::ShardMap::Shard& shard);
 
-// Returns whether the shard has synced replicas on two machines.
+// Returns whether all replicas of the shard are synced, and on different machines.
 bool is_fully_synced(const pb::ShardMap& map, const pb::ShardMap::Shard& shard);
 
 // The effects of log records on the map. log_index is the index of the record's batch.

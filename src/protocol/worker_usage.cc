@@ -16,6 +16,8 @@ void add_usage(const pb::WorkerUsage& added, pb::WorkerUsage& totals, double fac
   totals.set_sent_bytes(totals.sent_bytes() + std::llround(factor * added.sent_bytes()));
   totals.set_received_bytes(totals.received_bytes() +
                             std::llround(factor * added.received_bytes()));
+  totals.set_cross_zone_bytes(totals.cross_zone_bytes() +
+                              std::llround(factor * added.cross_zone_bytes()));
 }
 
 std::array<std::pair<const char*, double>, 6> list_activity_seconds(const pb::WorkerUsage& usage) {

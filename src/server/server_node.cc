@@ -111,6 +111,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     hello.set_name(get_options().name);
     hello.set_address(get_options().address);
     hello.set_machine(get_options().machine);
+    hello.set_zone(get_options().zone);
     hello.set_process_nonce(process_nonce_);
     hello.set_speed(speed_);
     hello.set_is_draining(is_draining_);

@@ -41,7 +41,8 @@ struct ComputePool {
 struct ServerOptions {
   std::string name;     // Identifies the server across restarts.
   std::string address;  // Where workers and other servers connect.
-  std::string machine;  // A shard's two replicas are on different machines.
+  std::string machine;  // A shard's replicas are on different machines.
+  std::string zone;     // They are also in different zones where possible. Empty for none.
   std::vector<std::string> coordinator_addresses;
   std::string data_directory;
   uint64_t file_system_id = 0;  // Equal for servers that share free space; 0 if unknown.

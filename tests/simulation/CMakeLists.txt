@@ -9,13 +9,14 @@ target_link_libraries(simulate PRIVATE spotps_simulation)
 add_test(NAME simulation_seeds COMMAND simulate --count 1000)
 add_test(NAME simulation_seeds_with_input COMMAND simulate --seed 1001 --count 500)
 add_test(NAME simulation_seeds_with_identity_faults COMMAND simulate --seed 2001 --count 500)
+add_test(NAME simulation_seeds_with_zones COMMAND simulate --seed 4001 --count 500)
 
 add_executable(failure_cases_test assignments_test.cc failure_cases_test.cc store_rollback_test.cc)
 target_link_libraries(failure_cases_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 spotps_add_test(failure_cases_test 8)
 
 add_executable(coordinator_faults_test coordinator_faults_test.cc coordinator_protocol_test.cc
-               commit_group_test.cc log_size_test.cc)
+               commit_group_test.cc log_size_test.cc zones_test.cc)
 target_link_libraries(coordinator_faults_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 spotps_add_test(coordinator_faults_test 4)
 

@@ -63,6 +63,10 @@ void RandomFaults::draw_background_faults() {
         &RandomFaults::exhaust_memory}) {
     if (simulator_.draw_boolean(0.5)) injections_.push_back(injection);
   }
+  for (const Injection injection : {&RandomFaults::crash_zone, &RandomFaults::isolate_zone}) {
+    if (cluster_.shape.zone_count > 0 && simulator_.draw_boolean(0.7))
+      injections_.push_back(injection);
+  }
   NetworkFaults& faults = cluster_.network.faults;
   for (double* probability :
        {&faults.loss, &faults.duplication, &faults.reordering, &faults.long_delay,
@@ -167,9 +171,32 @@ void RandomFaults::cut_link() {
 void RandomFaults::lose_disk() {
   // The same disk may be lost again while the others are intact.
   Host& server = draw_host(cluster_.servers);
-  if (cluster_.is_redundancy_restored()) last_lost_server_ = nullptr;
-  if (last_lost_server_ != nullptr && last_lost_server_ != &server) return;
-  last_lost_server_ = &server;
+  if (cluster_.is_redundancy_restored()) servers_with_lost_disks_.clear();
+  if (servers_with_lost_disks_.contains(&server) ||
+      servers_with_lost_disks_.size() + 1 < cluster_.shape.replica_count) {
+    replace_disk(server);
+  }
+}
+
+void RandomFaults::crash_zone() {
+  const std::string zone = draw_host(cluster_.servers).zone;
+  const bool loses_disks = simulator_.draw_boolean(0.5) && cluster_.is_redundancy_restored() &&
+                           cluster_.has_replicas_outside(zone);
+  if (loses_disks) servers_with_lost_disks_.clear();
+  for (Host* host : cluster_.list_zone_hosts(zone)) {
+    crash_and_restart(*host, /*is_power_loss=*/true);
+    if (loses_disks && host->disk) replace_disk(*host);
+  }
+}
+
+void RandomFaults::isolate_zone() {
+  const std::string zone = draw_host(cluster_.servers).zone;
+  cluster_.set_zone_isolated(zone, true);
+  schedule_undo([this, zone] { cluster_.set_zone_isolated(zone, false); });
+}
+
+void RandomFaults::replace_disk(Host& server) {
+  servers_with_lost_disks_.insert(&server);
   ++disk_loss_count_;
   auto backup = disk_backups_.extract(server.name);
   cluster_.replace_disk(server, backup ? std::move(backup.mapped()) : SimulatedDisk::Entries());

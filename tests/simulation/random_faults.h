@@ -6,7 +6,8 @@
 
 namespace spotps::simulation {
 
-// Injects a seeded sequence of faults that stay within P3: one disk loss at a time.
+// Injects a seeded sequence of faults that stay within P3: at a time, the loss of one disk less
+// than there are replicas, or of one zone's disks.
 class RandomFaults {
  public:
   // With is_workers_only, the last worker and all other nodes stay healthy, and P4 is checked.
@@ -41,6 +42,8 @@ class RandomFaults {
   void isolate_process();
   void cut_link();
   void lose_disk();
+  void crash_zone();
+  void isolate_zone();
   void swap_addresses();
   void rename_servers();
   void hang_disk();
@@ -51,6 +54,7 @@ class RandomFaults {
   void inject_unit_fault() { schedule_undo(unit_faults_.inject_fault()); }
 
   void crash_and_restart(Host& host, bool is_power_loss);
+  void replace_disk(Host& server);
   void pause_host(Host& host);
   void isolate_host(Host& host);
   void check_move(protocol::UnitIndex index, base::TimePoint fault_time);
@@ -72,7 +76,7 @@ class RandomFaults {
   // The last of each unit, on any worker.
   protocol::RangeMap<base::TimePoint> assignment_times_;
   protocol::RangeMap<base::TimePoint> read_times_;
-  const Host* last_lost_server_ = nullptr;  // Null once redundancy is restored.
+  std::set<const Host*> servers_with_lost_disks_;  // Since redundancy was last restored.
   std::deque<DegradedMachine> degraded_machines_;
   bool has_stopped_ = false;
   uint64_t fault_count_ = 0;

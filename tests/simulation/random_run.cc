@@ -59,6 +59,12 @@ ClusterShape draw_shape(Simulator& simulator, bool is_workers_only, uint64_t job
   return shape;
 }
 
+void draw_replication(Simulator& simulator, ClusterShape& shape) {
+  shape.replica_count = simulator.draw_integer(2, 3);
+  shape.server_count = simulator.draw_integer(shape.replica_count, 6);
+  shape.zone_count = simulator.draw_boolean(0.6) ? simulator.draw_integer(2, 3) : 0;
+}
+
 // Doubles each disk until it suffices. A file takes a page for each chunk of about 128 bytes.
 void schedule_disk_growth(SimulatedCluster& cluster, Host& server) {
   if (server.disk->get_capacity_bytes() >= kSufficientDiskBytes) return;
@@ -95,6 +101,8 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   shape.validation_clock_count = seed % 4 == 1 ? 1 : 0;
   // Every second thousand seeds have input.
   if ((seed - 1) / 1000 % 2 == 1) shape.split_length = 4 * simulator.draw_integer(0, 4);
+  // Every second four thousand seeds vary the zones and replicas.
+  if ((seed - 1) / 4000 % 2 == 1) draw_replication(simulator, shape);
   SimulatedCluster cluster(simulator, shape);
   RandomFaults faults(cluster, is_workers_only);
   // Every second two thousand seeds change the servers' addresses and names.

@@ -37,6 +37,7 @@ pb::JobSpec make_job_spec(const ClusterShape& shape, uint64_t seed) {
   }
   spec.set_shard_count(shape.shard_count);
   spec.set_server_count(shape.server_count);
+  spec.set_replica_count(shape.replica_count);
   *spec.add_tables() = *protocol::parse_table_spec("markers:int64:2:add");
   *spec.add_tables() = *protocol::parse_table_spec("weights:float32:1:damped-adagrad");
   *spec.add_tables() = *protocol::parse_table_spec("sums:int64:1:add");
@@ -69,6 +70,10 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterShape cluster_sh
   }
   for (uint32_t index = 0; index < shape.worker_count; ++index) {
     workers.push_back({.name = fmt::format("worker{}", index)});
+  }
+  for (auto* group : {&coordinators, &servers, &workers}) {
+    for (size_t index = 0; shape.zone_count > 0 && index < group->size(); ++index)
+      (*group)[index].zone = fmt::format("zone{}", index % shape.zone_count);
   }
   for (const Host& server : servers) {
     SPOTPS_CHECK(server.disk->create_directories(fmt::format("/data/{}", kUnknownJobName)).ok());
@@ -116,7 +121,7 @@ bool SimulatedCluster::check_completion() {
     simulator.report_violation(
         "liveness: redundancy was not restored, or a server did not register");
   }
-  for (const int replica_index : {0, 1}) {
+  for (int replica_index = 0; std::cmp_less(replica_index, shape.replica_count); ++replica_index) {
     if (submitter.export_model(replica_index) != exported_model_) {
       simulator.report_violation("P5: the replicas differ");
     }
@@ -220,6 +225,38 @@ bool SimulatedCluster::is_redundancy_restored() const {
   });
 }
 
+bool SimulatedCluster::has_replicas_outside(const std::string& zone) const {
+  const pb::ShardMap& map = job_state_.get_shard_map();
+  return std::ranges::all_of(map.shards(), [&](const auto& shard) {
+    return std::ranges::any_of(shard.replicas(), [&](const auto& replica) {
+      return map.servers(replica.server_id()).zone() != zone;
+    });
+  });
+}
+
+void SimulatedCluster::set_zone_isolated(const std::string& zone, bool is_isolated) {
+  simulator.trace((is_isolated ? "isolate " : "reconnect ") + zone);
+  const auto set_link = is_isolated ? &SimulatedNetwork::cut_link : &SimulatedNetwork::heal_link;
+  std::set<std::string> isolated_names;
+  for (const Host* host : list_zone_hosts(zone)) {
+    if (is_isolated) isolated_names.insert(host->name);
+    for (const Host* peer : list_hosts()) {
+      if (peer->zone == zone) continue;
+      (network.*set_link)(host->name, peer->name);
+      (network.*set_link)(peer->name, host->name);
+    }
+  }
+  store.is_unreachable = [isolated_names](const std::string& name) {
+    return isolated_names.contains(name);
+  };
+}
+
+std::vector<Host*> SimulatedCluster::list_zone_hosts(const std::string& zone) {
+  std::vector<Host*> hosts = list_hosts();
+  std::erase_if(hosts, [&](const Host* host) { return host->zone != zone; });
+  return hosts;
+}
+
 Host* SimulatedCluster::find_active_coordinator() {
   for (Host& host : coordinators) {
     if (host.name == job_state_.get_term().coordinator_address()) return &host;
@@ -257,6 +294,7 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   options.name = host.has_wrong_name ? fmt::format("wrong{}", processes_.size()) : host.name;
   options.address = host.address;
   options.machine = host.name;
+  options.zone = host.zone;
   options.coordinator_addresses = list_coordinator_addresses();
   options.data_directory = "/data";
   options.measure_free_memory = [&host](bool) { return host.free_memory_bytes; };
@@ -279,6 +317,7 @@ void SimulatedCluster::start_worker(Host& host, net::Transport& transport) {
   auto node = std::make_shared<SimulatedWorker>(
       client::WorkerSessionOptions{.coordinators = list_coordinator_addresses(),
                                    .name = host.name,
+                                   .zone = host.zone,
                                    .is_loader = host.is_loader,
                                    .max_run_length = UINT32_MAX,
                                    // Half of the workers push without their pulled keys.

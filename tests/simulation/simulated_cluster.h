@@ -14,6 +14,8 @@ struct ClusterShape {
   uint32_t server_count = 3;
   uint32_t worker_count = 3;
   uint32_t shard_count = 4;
+  uint32_t replica_count = 2;
+  uint32_t zone_count = 0;  // The host with index i of each role is in zone i % zone_count.
   uint32_t partition_count = 4;
   protocol::Clock clock_count = 8;
   uint32_t staleness_bound = 1;
@@ -39,6 +41,7 @@ struct Host {
   std::string address = name;
   bool has_wrong_name = false;  // Each of its processes then has a new name.
   bool is_loader = false;
+  std::string zone;
   std::unique_ptr<SimulatedDisk> disk;
   uint64_t free_memory_bytes = uint64_t{1} << 40;
   std::function<double()> measure_busy_seconds = [] { return 0.0; };
@@ -95,10 +98,17 @@ class SimulatedCluster {
   // Whether P3 covers another disk loss.
   bool is_redundancy_restored() const;
 
+  // Whether every shard has a replica outside of zone.
+  bool has_replicas_outside(const std::string& zone) const;
+
+  // Cuts or heals all links between zone and the other hosts. Its coordinators also lose the store.
+  void set_zone_isolated(const std::string& zone, bool is_isolated);
+
   PromiseChecker& get_checker() { return checkers_.at(spec.job_id()); }
   Host* find_active_coordinator();
   Host& get_server(protocol::ServerId server_id);
   std::vector<Host*> list_hosts();
+  std::vector<Host*> list_zone_hosts(const std::string& zone);
 
   // The fold of the batches that coordinators have sent so far.
   const protocol::JobState& get_job_state() const { return job_state_; }

@@ -22,7 +22,7 @@ SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": S
                       "paused_splits": PausedSplitSequence}
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
-             "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS)
+             "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS, "zones", "three_replicas")
 SHORT_CHECKPOINT_INTERVAL_MS = 200
 LARGE_UPDATE_PROBABILITY = 0.1
 SMALL_DISK_BYTES = 512 << 20
@@ -67,6 +67,10 @@ def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> 
         return replace(spec, clock_count=spec.clock_count // 2,
                        large_update_probability=LARGE_UPDATE_PROBABILITY,
                        server_disk_bytes=SMALL_DISK_BYTES)
+    if scenario == "zones":
+        return replace(spec, server_count=6, train_options=("--zones=3",))
+    if scenario == "three_replicas":
+        return replace(spec, server_count=5, train_options=("--replicas=3",))
     if scenario != "restarts":
         return spec
     kills_everything = (seed + bound_index) // 2 % 2 == 1

@@ -59,6 +59,8 @@ class RunSpec:
     checkpoint_interval_ms: int | None = None
     large_update_probability: float = 0
     server_disk_bytes: int | None = None
+    server_count: int = SERVER_COUNT
+    train_options: tuple[str, ...] = ()
 
     def get_name(self) -> str:
         transport = "tls" if self.uses_tls else "tcp"
@@ -105,8 +107,8 @@ class Recording:
                                      str(self._history_directory), str(self._finish_path),
                                      str(spec.large_update_probability)])
         return [str(self._binary), "train", *JOB_OPTIONS, f"--clocks={spec.clock_count}",
-                f"--staleness={spec.staleness_bound}", f"--servers={SERVER_COUNT}",
-                f"--worker-command={worker_command}",
+                f"--staleness={spec.staleness_bound}", f"--servers={spec.server_count}",
+                f"--worker-command={worker_command}", *spec.train_options,
                 f"--output={self.output_directory}", *(["--tls"] if spec.uses_tls else []),
                 *([f"--init-model={spec.initial_model}"] if spec.initial_model else []),
                 *([f"--checkpoint-interval-ms={spec.checkpoint_interval_ms}"]

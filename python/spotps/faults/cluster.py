@@ -16,6 +16,7 @@ PROCESS_ROLES = {
     "server": ("server",),
     "coordinator": ("coordinator", "etcd"),
     "machine": ("server", "coordinator", "etcd"),
+    "zone": ("server", "coordinator", "etcd", "worker"),
 }
 
 
@@ -26,6 +27,11 @@ class Process:
     pid: int
     host: str
     data_directory: Path | None
+    zone_index: int | None = None
+
+    def get_target_index(self, role: str) -> int | None:
+        """Returns the index under which a fault of role selects this process."""
+        return self.zone_index if role == "zone" else self.index
 
     def get_name(self) -> str:
         return f"{self.role}-{self.index}"
@@ -61,12 +67,14 @@ class LocalCluster:
     def list_processes(self, role: str) -> list[Process]:
         """role is that of a scenario: a coordinator includes its etcd member."""
         return [Process(entry["role"], entry["index"], entry["pid"], get_host(entry["address"]),
-                        Path(entry["data_directory"]) if "data_directory" in entry else None)
+                        Path(entry["data_directory"]) if "data_directory" in entry else None,
+                        int(entry["zone"].removeprefix("zone-")) if "zone" in entry else None)
                 for entry in self._read_document()["processes"]
                 if entry["role"] in PROCESS_ROLES[role]]
 
     def count_roles(self) -> dict[str, int]:
-        return {role: len({process.index for process in self.list_processes(role)})
+        return {role: len({process.get_target_index(role) for process in self.list_processes(role)}
+                          - {None})
                 for role in PROCESS_ROLES}
 
     def is_running(self, process: Process) -> bool:

@@ -7,6 +7,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
+from typing import Iterable
 
 from .cluster import LocalCluster, Process, request_kill_on_parent_exit
 from .network import Cut, PacketFilter
@@ -61,7 +62,7 @@ class Injector:
             return [self._start_worker() for _ in range(fault.count)]
         target_key = 0 if fault.active and fault.keeps_targets else id(fault)
         indexes = self._kept_indexes.get(target_key) or (
-            self._cluster.find_active_indexes() if fault.active else step.indexes)
+            self._find_active_indexes(fault.role) if fault.active else step.indexes)
         if fault.keeps_targets:
             self._kept_indexes[target_key] = indexes
         # A slowdown or a cut belongs to the machine, so it also affects a later replacement.
@@ -107,7 +108,7 @@ class Injector:
             if fault.kind == "cut":
                 self._cluster.send_signal(select_etcd(processes), SIGCONT)
         elif fault.kind == "old_disk":
-            indexes = [process.index for process in processes]
+            indexes = [process.get_target_index(fault.role) for process in processes]
             self._replace_disks(self._list_targets(fault.role, indexes), use_old_copy=True)
         for record in occurrence.records:
             is_slowdown = fault.kind in ("slow", "hang")
@@ -118,10 +119,15 @@ class Injector:
             worker.kill()
             worker.wait()
 
-    def _list_targets(self, role: str, indexes: list[int]) -> list[Process]:
+    def _find_active_indexes(self, role: str) -> list[int]:
+        coordinators = self._list_targets("coordinator", self._cluster.find_active_indexes())
+        indexes = {process.get_target_index(role) for process in coordinators}
+        return [index for index in indexes if index is not None]
+
+    def _list_targets(self, role: str, indexes: Iterable[int | None]) -> list[Process]:
         index_set = set(indexes)
         return [process for process in self._cluster.list_processes(role)
-                if process.index in index_set]
+                if process.get_target_index(role) in index_set]
 
     def _start_worker(self) -> str:
         name = f"joined-{len(self._joined_workers)}"
@@ -155,7 +161,7 @@ class Injector:
         if fault.kind != "cut":
             return
         # etcd does not bind its outbound connections to its address, so no rule can match them.
-        if fault.peers is None or {"coordinator", "machine"}.intersection(fault.peers):
+        if fault.peers is None or {"coordinator", "machine", "zone"}.intersection(fault.peers):
             self._cluster.send_signal(select_etcd(processes), SIGSTOP)
 
     def _stop_processes(self, processes: list[Process]) -> None:

@@ -51,6 +51,8 @@ class TargetChooser:
         self._generator = random.Random(f"{scenario.seed} targets")
         self._busy_until: dict[tuple[str, int], float] = {}
         for fault in scenario.faults:
+            if fault.role == "zone" and counts_by_role["zone"] == 0:
+                raise FaultToolError("role is 'zone', but train has no --zones")
             if fault.indexes and max(fault.indexes) >= counts_by_role[fault.role]:
                 raise FaultToolError(f"indexes is {fault.indexes}, but the cluster has "
                                      f"{counts_by_role[fault.role]} of role {fault.role!r}")
@@ -59,7 +61,7 @@ class TargetChooser:
         if fault.kind == "join" or fault.active:
             return []
         # A slowdown combines with other faults; a server and a coordinator share a machine.
-        role = "worker" if fault.role == "worker" else "machine"
+        role = fault.role if fault.role in ("worker", "zone") else "machine"
         group = "slow" if fault.kind == "slow" else role
         total_count = self._counts_by_role[fault.role]
         candidates = [index for index in range(total_count)

@@ -9,8 +9,8 @@ from typing import Any, Callable
 
 from .errors import FaultToolError
 
-ROLES = ("worker", "server", "coordinator", "machine")
-DISK_ROLES = ("server", "coordinator", "machine")
+ROLES = ("worker", "server", "coordinator", "machine", "zone")
+DISK_ROLES = ("server", "coordinator", "machine", "zone")
 ROLES_BY_KIND = {
     "warn": ("worker",),
     "kill": ROLES,
@@ -144,8 +144,8 @@ def find_conflict(fault: FaultSpec, keys: set[str]) -> str | None:
          "count, fraction, indexes and active exclude each other"),
         ({"every_seconds", "rate_per_hour"} <= keys,
          "every_seconds and rate_per_hour exclude each other"),
-        (fault.active and fault.role not in ("coordinator", "machine"),
-         "active requires role 'coordinator' or 'machine'"),
+        (fault.active and fault.role not in ("coordinator", "machine", "zone"),
+         "active requires role 'coordinator', 'machine' or 'zone'"),
         ((fault.kind == "slow") != ("speed" in keys),
          "kind 'slow' requires speed, and no other kind takes it"),
         ((fault.kind == "lossy_link") != ("loss" in keys),

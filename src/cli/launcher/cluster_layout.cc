@@ -106,14 +106,18 @@ class NodeDescriber {
   NodeDescription describe_node(const std::string& role, uint32_t index,
                                 uint32_t address_offset) const {
     const std::string host = format_host(options_.layout, address_offset);
+    const std::string zone =
+        options_.zone_count == 0 ? "" : fmt::format("zone-{}", index % options_.zone_count);
     return {.role = role,
             .index = index,
             .address = host,
+            .zone = zone,
             .log_path = fmt::format("{}/logs/{}-{}.log", options_.output_directory, role, index),
             .command = {executable_, role, "--coordinators", coordinator_list_},
             .environment = {{"SPOTPS_COORDINATORS", coordinator_list_},
                             {"SPOTPS_CREDENTIALS", get_credentials_directory(options_, role)},
                             {"SPOTPS_SOURCE_ADDRESS", host},
+                            {"SPOTPS_ZONE", zone},
                             {"SPOTPS_CONFIG", ""}}};
   }
 

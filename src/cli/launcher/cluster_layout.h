@@ -29,6 +29,7 @@ struct LaunchOptions {
   std::string output_directory;  // Absolute.
   ClusterLayout layout;
   uint32_t worker_count = 0;
+  uint32_t zone_count = 0;      // 0 if the nodes have no zones.
   std::string worker_command;   // Empty for the built-in worker.
   int restart_delay_ms = 3000;  // Negative for no restarts.
   int checkpoint_interval_ms = 0;
@@ -47,6 +48,7 @@ struct NodeDescription {
   std::string role;  // coordinator, server or worker.
   uint32_t index = 0;
   std::string address;  // The IP address of its sockets.
+  std::string zone;     // Empty for none.
   std::string data_directory;
   std::string etcd_data_directory;
   std::string log_path;

@@ -213,6 +213,7 @@ class NodeSupervisor {
     for (const Node& node : nodes_) {
       nlohmann::ordered_json entry = {
           {"role", node.role}, {"index", node.index}, {"pid", node.pid}, {"address", node.address}};
+      if (!node.zone.empty()) entry["zone"] = node.zone;
       if (node.etcd_pid != 0) {
         nlohmann::ordered_json& etcd_entry = processes.emplace_back(entry);
         etcd_entry.update({{"role", "etcd"},

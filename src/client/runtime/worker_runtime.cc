@@ -39,7 +39,7 @@ void apply_defaults(WorkerOptions& options) {
         std::pair(&options.credentials_directory, "SPOTPS_CREDENTIALS"),
         std::pair(&options.spot_notice, "SPOTPS_SPOT_NOTICE"),
         std::pair(&options.spot_notice_address, "SPOTPS_SPOT_NOTICE_ADDRESS"),
-        std::pair(&options.name, "SPOTPS_WORKER_NAME")}) {
+        std::pair(&options.zone, "SPOTPS_ZONE"), std::pair(&options.name, "SPOTPS_WORKER_NAME")}) {
     if (value->empty()) *value = base::get_environment_value({variable_name});
   }
   if (options.name.empty()) options.name = make_default_name();
@@ -57,6 +57,7 @@ Result<WorkerSessionOptions> make_session_options(const WorkerOptions& options) 
   // The emulator computes on one run at a time, whatever the caller's pipeline does.
   const bool is_emulated = options.compute_time > std::chrono::milliseconds(0);
   WorkerSessionOptions session_options{.name = options.name,
+                                       .zone = options.zone,
                                        .is_loader = options.is_loader,
                                        .pipeline_depth = is_emulated ? 1 : options.pipeline_depth,
                                        .max_run_length = options.max_run_length,

@@ -4,6 +4,7 @@
 
 #include "net/connection_limits.h"
 #include "protocol/row_layout.h"
+#include "protocol/shard_map.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -97,16 +98,20 @@ std::string describe_requirement(std::span<const ServerHealth> servers, double r
                      memory_majority >= 0 ? "memory" : "disk space");
 }
 
-std::string describe_oversized_initial_model(const pb::JobSpec& spec,
-                                             std::span<const ServerHealth> servers) {
-  // The size in checkpoints, which is a lower bound for the size in memory.
+double compute_initial_model_bytes(const pb::JobSpec& spec) {
   double required_bytes = 0;
   for (const pb::TableSpec& table : spec.tables()) {
     const auto row_count = spec.initial_row_counts().find(table.name());
     if (row_count == spec.initial_row_counts().end()) continue;
-    required_bytes += static_cast<double>(row_count->second) * protocol::kReplicaCount *
+    required_bytes += static_cast<double>(row_count->second) * protocol::get_replica_count(spec) *
                       (sizeof(uint64_t) + protocol::make_row_layout(table).server_row_bytes);
   }
+  return required_bytes;
+}
+
+std::string describe_oversized_initial_model(const pb::JobSpec& spec,
+                                             std::span<const ServerHealth> servers) {
+  const double required_bytes = compute_initial_model_bytes(spec);
   double memory_bytes = 0;
   double disk_bytes = 0;
   for (const ServerHealth& server : servers) {
@@ -141,7 +146,8 @@ uint32_t find_common_descriptor_limit(std::span<const ServerHealth> servers) {
     const uint32_t limit = server.descriptor_limit;
     if (server.liveness == Liveness::kLive && limit != 0) limits.push_back(limit);
   }
-  const size_t required_count = std::max<size_t>(protocol::kReplicaCount, (limits.size() + 1) / 2);
+  const size_t required_count =
+      std::max<size_t>(protocol::kMinReplicaCount, (limits.size() + 1) / 2);
   std::ranges::sort(limits, std::greater());
   return limits.size() < required_count ? UINT32_MAX : limits[required_count - 1];
 }

@@ -10,6 +10,10 @@
 
 namespace spotps::coordinator {
 
+// The fractions of a server's memory and disk for rows that replicas may occupy.
+constexpr double kMaxUtilization = 0.95;
+constexpr double kMaxBalancedUtilization = 0.85;
+
 struct ReplicaSize {
   uint64_t memory_bytes = 0;
   uint64_t disk_bytes = 0;
@@ -41,6 +45,10 @@ std::vector<std::optional<pb::StageBudget>> list_stage_budgets(
 // Returns, for example, "1200 MiB of memory": what replica_count replicas need of the resource that
 // limits most of the live servers.
 std::string describe_requirement(std::span<const ServerHealth> servers, double replica_count);
+
+// Returns the size of all replicas of spec's initial model in checkpoints, which is a lower bound
+// for their size in memory.
+double compute_initial_model_bytes(const pb::JobSpec& spec);
 
 // Returns why the rows of spec's initial model exceed what all servers together have room for, with
 // both sizes. Empty if they may fit, or if a server has not reported its resources.

@@ -197,6 +197,7 @@ void ServerSessions::fill_idle_status(pb::JobStatus& status) const {
     server.set_name(session.hello.name());
     server.set_address(session.hello.address());
     server.set_machine(session.hello.machine());
+    server.set_zone(session.hello.zone());
     server.set_state(session.hello.is_draining() ? "drained" : "live");
   }
 }
@@ -430,6 +431,7 @@ std::optional<protocol::ServerId> ServerSessions::register_server(const Session&
     started.set_name(hello.name());
     started.set_address(hello.address());
     started.set_machine(hello.machine());
+    started.set_zone(hello.zone());
     started.set_process_nonce(hello.process_nonce());
     started.set_draining(hello.is_draining());
     log_.append(std::move(record));

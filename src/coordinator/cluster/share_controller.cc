@@ -47,8 +47,8 @@ size_t count_machines(const pb::ShardMap& map, std::span<const ServerObservation
 
 // When most machines look faulty, the cause is overload or the network, and moving replicas would
 // add to it.
-bool are_enough_machines(size_t count, size_t total_count) {
-  return count >= protocol::kReplicaCount && 2 * count >= total_count;
+bool are_enough_machines(const pb::ShardMap& map, size_t count, size_t total_count) {
+  return count >= protocol::get_replica_count(map) && 2 * count >= total_count;
 }
 
 }  // namespace
@@ -121,10 +121,10 @@ ShareController::Interval ShareController::make_interval(
     interval.is_shard_unavailable |= !is_available;
   }
   const size_t machine_count = count_machines(map, observations, [](auto) { return true; });
-  interval.has_spare_machine = machine_count > protocol::kReplicaCount;
+  interval.has_spare_machine = machine_count > protocol::get_replica_count(map);
   const auto can_take_replicas = [&](auto is_counted) {
     return !interval.is_shard_unavailable &&
-           are_enough_machines(count_machines(map, observations, is_counted), machine_count);
+           are_enough_machines(map, count_machines(map, observations, is_counted), machine_count);
   };
   // If most machines' heartbeats are irregular, this coordinator's link is the likely cause. It
   // delays the log, and with it healthy servers, so at most one fault is assumed: that of its own
@@ -286,7 +286,7 @@ void ShareController::limit_reductions(const pb::ShardMap& map,
   const auto is_reduced = [&](protocol::ServerId server_id) {
     return servers_[server_id].share < 1 && servers_[server_id].fault_count > 0;
   };
-  while (!are_enough_machines(count_machines(map, observations, std::not_fn(is_reduced)),
+  while (!are_enough_machines(map, count_machines(map, observations, std::not_fn(is_reduced)),
                               count_machines(map, observations, [](auto) { return true; }))) {
     Server* best = nullptr;
     for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {

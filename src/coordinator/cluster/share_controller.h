@@ -106,7 +106,7 @@ class ShareController {
     double unit_count = 0;
     std::vector<int> replica_counts;
     bool is_fully_synced = true;
-    bool is_shard_unavailable = false;  // Both servers of some shard are lost.
+    bool is_shard_unavailable = false;  // All servers of some shard are lost.
     bool has_spare_machine = false;
     bool has_outliers_only = false;  // Enough machines are not blocking to take over the replicas.
     bool has_enough_healthy_machines = false;  // The same for punctual ones that delay no workers.

@@ -23,21 +23,23 @@ constexpr double kLaterToleranceRatio = 1.5;
 
 }  // namespace
 
-void SpeedMeter::add_loads(std::span<const ServerLoad> loads, base::TimePoint now) {
+void SpeedMeter::add_loads(std::span<const ServerLoad> loads, base::TimePoint now,
+                           uint32_t replica_count) {
   if (!samples_.empty() && samples_.front().size() != loads.size()) samples_.clear();
   if (start_loads_.size() == loads.size()) {
     if (now - start_time_ < rpc::kWorkerHeartbeatInterval) return;
-    add_samples(loads, base::to_seconds(now - start_time_));
+    add_samples(loads, base::to_seconds(now - start_time_), replica_count);
   }
   start_loads_.assign(loads.begin(), loads.end());
   start_time_ = now;
 }
 
-void SpeedMeter::add_samples(std::span<const ServerLoad> loads, double seconds) {
+void SpeedMeter::add_samples(std::span<const ServerLoad> loads, double seconds,
+                             uint32_t replica_count) {
   double shard_count = 0;
   double total_pull_bytes = 0;
   for (size_t index = 0; index < loads.size(); ++index) {
-    shard_count += static_cast<double>(loads[index].replica_count) / protocol::kReplicaCount;
+    shard_count += static_cast<double>(loads[index].replica_count) / replica_count;
     total_pull_bytes += loads[index].pull_bytes - start_loads_[index].pull_bytes;
   }
   std::vector<Sample> samples;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/executor.h"
+#include "protocol/identifiers.h"
 
 namespace spotps::coordinator {
 
@@ -21,8 +22,9 @@ struct ServerLoad {
 // agree. See journal/server-speeds.md. Performs no I/O.
 class SpeedMeter {
  public:
-  // Call several times per second.
-  void add_loads(std::span<const ServerLoad> loads, base::TimePoint now);
+  // Call several times per second. replica_count is that of each shard.
+  void add_loads(std::span<const ServerLoad> loads, base::TimePoint now,
+                 uint32_t replica_count = protocol::kMinReplicaCount);
 
   // Excludes the time until the next add_loads from the samples.
   void interrupt_sample() { start_loads_.clear(); }
@@ -37,7 +39,7 @@ class SpeedMeter {
     double utilization = 0;
   };
 
-  void add_samples(std::span<const ServerLoad> loads, double seconds);
+  void add_samples(std::span<const ServerLoad> loads, double seconds, uint32_t replica_count);
 
   std::vector<ServerLoad> start_loads_;  // Of the unfinished sample.
   base::TimePoint start_time_;

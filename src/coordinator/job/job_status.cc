@@ -2,6 +2,7 @@
 
 #include "coordinator/job/job_phase.h"
 #include "protocol/loss_trend.h"
+#include "protocol/shard_map.h"
 #include "protocol/spec_version.h"
 
 namespace spotps::coordinator {
@@ -13,6 +14,7 @@ void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
     server.set_name(registered.name());
     server.set_address(registered.address());
     server.set_machine(registered.machine());
+    server.set_zone(registered.zone());
     server.set_state(registered.draining() ? "drained" : "live");
   }
   const auto mark_holder = [&](protocol::ServerId server_id) -> pb::ServerStatus& {
@@ -55,6 +57,7 @@ pb::JobStatus make_job_status(const protocol::JobState& state) {
   status.set_smoothed_loss(protocol::get_recent_loss(state.get_loss_trend()));
   *status.mutable_counters() = state.get_counters();
   status.set_shard_count(spec.shard_count());
+  status.set_replica_count(protocol::get_replica_count(spec));
   status.set_under_replicated_shard_count(state.count_under_replicated_shards());
   status.set_log_index(state.get_log_index());
   status.set_estimated_example_count(spec.estimated_example_count());

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/identifiers.h"
+#include "protocol/shard_map.h"
 #include "protocol/table_spec.h"
 
 namespace spotps::coordinator {
@@ -77,8 +78,10 @@ Status validate_job_spec(const pb::JobSpec& spec) {
   RETURN_IF_ERROR(
       check_range("validation_clock_count", spec.validation_clock_count(), 0, spec.clock_count()));
   RETURN_IF_ERROR(check_range("shard_count", spec.shard_count(), 1, protocol::kMaxShardCount));
-  RETURN_IF_ERROR(check_range("server_count", spec.server_count(), protocol::kReplicaCount,
-                              protocol::kMaxServerCount));
+  RETURN_IF_ERROR(check_range("replica_count", protocol::get_replica_count(spec),
+                              protocol::kMinReplicaCount, protocol::kMaxReplicaCount));
+  RETURN_IF_ERROR(check_range("server_count", spec.server_count(),
+                              protocol::get_replica_count(spec), protocol::kMaxServerCount));
   RETURN_IF_ERROR(validate_scheduling(spec.scheduling()));
   RETURN_IF_ERROR(validate_splits(spec));
   RETURN_IF_ERROR(validate_tables(spec));
@@ -95,6 +98,8 @@ Status validate_server_hello(const pb::ServerHello& hello, const pb::ShardMap& m
                                     {"the length of the server's machine", &hello.machine()}}) {
     RETURN_IF_ERROR(check_range(name, std::ssize(*value), 1, kMaxServerFieldBytes));
   }
+  RETURN_IF_ERROR(check_range("the length of the server's zone", std::ssize(hello.zone()), 0,
+                              kMaxServerFieldBytes));
   if (map.servers_size() < static_cast<int>(protocol::kMaxServerCount) ||
       std::ranges::count(map.servers(), hello.name(), &pb::ShardMap::Server::name) > 0) {
     return {};

@@ -89,6 +89,7 @@ function renderProblems(status) {
   const omittedCount = status.excluded_worker_count - status.excluded_workers.length;
   showList("problems", [
     status.worker_limit_reason,
+    status.zone_warning,
     ...Object.entries(status.coordinator_disk_errors).map(([address, error]) => `coordinator ${address}: ${error}`),
     ...status.servers.map((server) =>
       server.exhausted_resource && `server ${server.name} is out of ${server.exhausted_resource}`),

@@ -133,7 +133,13 @@ Result<pb::ModelKind> validate_job_options(const JobOptions& options) {
   }
   RETURN_IF_ERROR(check_model_inputs(options, kind));
   RETURN_IF_ERROR(check_range("workers", options.worker_count, 0, 50'000));
-  RETURN_IF_ERROR(check_range("servers", options.server_count, protocol::kReplicaCount,
+  RETURN_IF_ERROR(check_range("replicas", options.replica_count, protocol::kMinReplicaCount,
+                              protocol::kMaxReplicaCount));
+  RETURN_IF_ERROR(require(
+      options.server_count >= options.replica_count,
+      fmt::format("--servers is {0}; expected at least {1}, because each shard has {1} replicas",
+                  options.server_count, options.replica_count)));
+  RETURN_IF_ERROR(check_range("servers", options.server_count, options.replica_count,
                               protocol::kMaxServerCount));
   Status status;
   visit_numeric_settings(
@@ -155,6 +161,9 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
                          [&](const char* name, auto value, auto&&... /*limits*/) {
                            if (value) settings[name] = fmt::to_string(*value);
                          });
+  // Jobs of releases before 0.5.0 have two replicas and no such setting.
+  if (options.replica_count != protocol::kMinReplicaCount)
+    settings["replicas"] = fmt::to_string(options.replica_count);
   if (options.order) settings["order"] = options.order == RowOrder::kTime ? "time" : "shuffle";
   if (options.optimizer) settings["optimizer"] = *options.optimizer;
   if (options.shape.hidden_units) settings["hidden-units"] = *options.shape.hidden_units;

@@ -37,6 +37,7 @@ pb::JobSpec make_base_spec(const JobOptions& options) {
   spec.set_model(options.model);
   spec.set_staleness_bound(options.staleness_bound);
   spec.set_server_count(options.server_count);
+  spec.set_replica_count(options.replica_count);
   spec.set_shard_count(options.shard_count.value_or(choose_shard_count(options.server_count)));
   spec.set_seed(options.seed);
   spec.set_rule_version(protocol::kRuleVersion);

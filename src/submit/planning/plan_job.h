@@ -34,6 +34,7 @@ struct JobOptions {
   uint32_t worker_count = 4;
   uint32_t server_count = 3;
 
+  uint32_t replica_count = 2;
   uint32_t staleness_bound = 3;
   pb::SchedulingPolicy policy = pb::POLICY_REASSIGN;
   uint32_t compute_time_ms = 0;

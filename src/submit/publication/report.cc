@@ -90,10 +90,12 @@ protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata&
   report.update(validation);
   const pb::WorkerUsage& usage = status.counters().worker_usage();
   report["worker_usage"] = protocol::convert_to_json(usage);
+  report["cross_zone_bytes"] = usage.cross_zone_bytes();
   report["time_fractions"] = client::convert_time_fractions_to_json(usage);
   protocol::Json& servers = report["servers"] = protocol::Json::array();
   for (const pb::ServerStatus& server : status.servers()) {
     servers.push_back({{"name", server.name()},
+                       {"zone", server.zone()},
                        {"cpu_seconds", server.cpu_seconds()},
                        {"table_bytes", server.table_bytes()},
                        {"last_error", server.last_error()}});

@@ -1,11 +1,13 @@
 #include "submit/training/progress_display.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
+#include <utility>
 
 #include "base/text_format.h"
 #include "client/job_status.h"
@@ -70,6 +72,10 @@ ProgressDisplay::~ProgressDisplay() {
 
 void ProgressDisplay::show_status(const pb::JobStatus& status) {
   const base::TimePoint now = std::chrono::steady_clock::now();
+  if (!status.zone_warning().empty() && !std::exchange(has_logged_zone_warning_, true)) {
+    if (is_terminal_) std::fputs(kEraseLine, stderr);
+    spdlog::warn("{}", base::escape_for_terminal(status.zone_warning()));
+  }
   if (now < next_output_time_) return;
   const base::Duration elapsed_time = now - start_time_;
   const std::string text = format_progress(status);

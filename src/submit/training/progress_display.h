@@ -25,6 +25,7 @@ class ProgressDisplay {
   const bool is_terminal_;
   const base::TimePoint start_time_;
   base::TimePoint next_output_time_;
+  bool has_logged_zone_warning_ = false;
 };
 
 }  // namespace spotps::submit

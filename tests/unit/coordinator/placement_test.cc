@@ -31,7 +31,8 @@ void rebalance(TestMap& test) {
   for (int round = 0; round < 100; ++round) {
     if (test.apply(plan_rebalancing(test.map, test.capacities, 4)) == 0) return;
     for (const auto& shard : test.map.shards()) {
-      ASSERT_TRUE(shard.replicas(0).synced() || shard.replicas(1).synced());
+      ASSERT_GE(std::ranges::count_if(shard.replicas(), &pb::ShardMap::Replica::synced),
+                shard.replicas_size() - 1);
     }
     test.sync_all_replicas();
   }
@@ -73,7 +74,7 @@ TEST(PlacementTest, AServerOfHalfTheSpeedGetsHalfTheReplicasAndReads) {
     test.capacities[5].speed = 0.5;
     if (is_first_map) {
       test.map.clear_shards();
-      test.apply(plan_first_map(test.map, test.shard_count, test.capacities));
+      test.apply(plan_first_map(test.map, test.shard_count, test.capacities, 2));
       EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 0);
     } else {
       EXPECT_EQ(apply_and_count_copies(test, plan_rebalancing(test.map, test.capacities, 4)), 6);
@@ -125,7 +126,7 @@ TEST(PlacementTest, ServersThatHeldAllReplicasTakeThemBackFromALostNewServer) {
     ServerCapacity& new_server = test.capacities.back();
     new_server.availability = Availability::kLost;
     test.map.clear_shards();
-    test.apply(plan_first_map(test.map, test.shard_count, test.capacities));
+    test.apply(plan_first_map(test.map, test.shard_count, test.capacities, 2));
     const int replica_count = std::ranges::max(test.count_replicas());
     for (ServerCapacity& capacity : test.capacities) {
       capacity = {.max_replica_count = replica_count + 1.0};
@@ -193,7 +194,7 @@ TEST(PlacementTest, ARetiredReplicaReturnsIfBothSuccessorsAreLostBeforeTheirSync
   }
   set_availability(test.map.shards(0), Availability::kLost);
   set_availability(first_shard, Availability::kLive);
-  for (int round = 0; round < protocol::kReplicaCount; ++round) {
+  for (int round = 0; round < 2; ++round) {
     ASSERT_EQ(test.apply(plan_replacements(test.map, test.capacities).change), 1);
   }
   for (const auto& replica : first_shard.replicas()) {
@@ -317,6 +318,78 @@ TEST(PlacementTest, RandomLossesAndRestartsKeepReplicasSeparateAndEndBalanced) {
       ASSERT_LE(compute_spread(test.count_replicas()), 2);
     }
   }
+}
+
+// Returns the lowest number of zones among the shards' replicas.
+size_t count_zones_per_shard(const pb::ShardMap& map) {
+  size_t min_count = SIZE_MAX;
+  for (const auto& shard : map.shards()) {
+    std::set<std::string> zones;
+    for (const auto& replica : shard.replicas())
+      zones.insert(map.servers(replica.server_id()).zone());
+    min_count = std::min(min_count, zones.size());
+  }
+  return min_count;
+}
+
+void set_zone_availability(TestMap& test, const std::string& zone, Availability availability) {
+  for (int server_id = 0; server_id < test.map.servers_size(); ++server_id) {
+    if (test.map.servers(server_id).zone() == zone)
+      test.capacities[server_id].availability = availability;
+  }
+}
+
+TEST(PlacementTest, ReplicasUseAllZonesThroughTheLossAndReturnOfOne) {
+  for (const uint32_t replica_count : {2, 3}) {
+    for (const uint32_t zone_count : {2, 3, 4}) {
+      SCOPED_TRACE(fmt::format("{} replicas, {} zones", replica_count, zone_count));
+      TestMap test(24, 1, 144, replica_count, static_cast<int>(zone_count));
+      EXPECT_EQ(count_zones_per_shard(test.map), std::min(replica_count, zone_count));
+      EXPECT_LE(compute_spread(test.count_replicas()), 1);
+      EXPECT_LE(compute_spread(test.count_replicas(1)), 1);
+      EXPECT_EQ(test.apply(plan_rebalancing(test.map, test.capacities, 4)), 0);
+
+      set_zone_availability(test, "zone-0", Availability::kLost);
+      while (test.apply(plan_replacements(test.map, test.capacities).change) > 0) {
+      }
+      EXPECT_EQ(test.count_replicas()[0], 0);
+      EXPECT_LE(std::ranges::max(test.count_replicas()),
+                144 * replica_count * zone_count / (zone_count - 1) / 24 + 1);
+      EXPECT_FALSE(has_colocated_replicas(test.map));
+      EXPECT_EQ(count_zones_per_shard(test.map), std::min(replica_count, zone_count - 1));
+
+      test.sync_all_replicas();
+      set_zone_availability(test, "zone-0", Availability::kLive);
+      rebalance(test);
+      EXPECT_EQ(count_zones_per_shard(test.map), std::min(replica_count, zone_count));
+      EXPECT_LE(compute_spread(test.count_replicas()), 1);
+    }
+  }
+}
+
+TEST(PlacementTest, ASmallZoneHoldsAReplicaOfEveryShardUntilItIsDrained) {
+  TestMap test(3, 1, 12, 2, 2);
+  rebalance(test);
+  EXPECT_EQ(test.count_replicas(), (std::vector{6, 12, 6}));
+  test.map.mutable_servers(1)->set_draining(true);
+  rebalance(test);
+  EXPECT_EQ(test.count_replicas(), (std::vector{12, 0, 12}));
+}
+
+TEST(PlacementTest, ADrainKeepsReplicasInDifferentZones) {
+  TestMap test(4, 1, 24, 2, 2);
+  test.map.mutable_servers(0)->set_draining(true);
+  rebalance(test);
+  EXPECT_EQ(test.count_replicas(), (std::vector{0, 12, 24, 12}));
+}
+
+TEST(PlacementTest, ALostReplicaJoinsItsPartnersZoneIfTheOthersAreFull) {
+  TestMap test(4, 1, 24, 2, 2);
+  test.capacities[0].availability = Availability::kLost;
+  test.capacities[2].max_replica_count = 18;
+  test.apply(plan_replacements(test.map, test.capacities).change);
+  EXPECT_EQ(test.count_replicas()[0], 0);
+  EXPECT_EQ(test.count_replicas()[2], 18);
 }
 
 }  // namespace

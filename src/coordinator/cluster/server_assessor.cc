@@ -1,0 +1,207 @@
+#include "coordinator/cluster/server_assessor.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include "coordinator/cluster/server_resources.h"
+#include "protocol/shard_map.h"
+
+namespace spotps::coordinator {
+namespace {
+
+// Replicas move during a job only off a server that is slower than assumed by this fraction.
+constexpr double kSpeedTolerance = 0.2;
+
+double compute_average_rate(const protocol::JobState& state) {
+  return state.get_committed_unit_count() / std::max(state.get_counters().training_seconds(), 1.0);
+}
+
+}  // namespace
+
+ServerAssessor::ServerAssessor(CoordinatorContext& context, const LogWriter& log,
+                               ServerSessions& servers, const WorkerSessions& workers)
+    : context_(context),
+      log_(log),
+      servers_(servers),
+      workers_(workers),
+      shares_(log.get_pending_state().get_committed_unit_count(),
+              compute_average_rate(log.get_pending_state()), context.get_running_time()) {}
+
+std::string ServerAssessor::get_last_error(protocol::ServerId server_id) const {
+  const ServerHealth& server = servers_.get_servers()[server_id];
+  // last_errors_ lags by up to one tick.
+  if (server.liveness == Liveness::kLost && server.has_reported_exit) return server.last_error;
+  const auto entry = last_errors_.find(server_id);
+  return entry == last_errors_.end() ? "" : entry->second;
+}
+
+std::vector<ServerCapacity> ServerAssessor::list_liveness() const {
+  std::vector<ServerCapacity> capacities;
+  for (const ServerHealth& server : servers_.get_servers()) {
+    capacities.push_back({server.liveness == Liveness::kLive   ? Availability::kLive
+                          : server.liveness == Liveness::kLost ? Availability::kLost
+                                                               : Availability::kSuspected});
+    capacities.back().speed = server.speed;
+  }
+  return capacities;
+}
+
+std::vector<ServerCapacity> ServerAssessor::list_capacities() const {
+  std::vector<ServerCapacity> capacities = list_liveness();
+  const ReplicaSize size = estimate_replica_size(servers_.get_servers());
+  for (protocol::ServerId server_id = 0; server_id < capacities.size(); ++server_id) {
+    const ServerHealth& server = servers_.get_servers()[server_id];
+    ServerCapacity& capacity = capacities[server_id];
+    capacity.share = has_descriptors_for(server, workers_.get_session_count())
+                         ? shares_.get_share(server_id)
+                         : 0;
+    if (server.is_suspected || !server.report.has_resources()) {
+      capacity.availability = std::max(capacity.availability, Availability::kSuspected);
+    }
+    const pb::ServerResources& resources = server.report.resources();
+    capacity.max_replica_count = count_fitting_replicas(resources, size, kMaxUtilization);
+    capacity.max_balanced_replica_count =
+        is_on_full_disk(servers_.get_servers(), server)
+            ? 0
+            : count_fitting_replicas(resources, size, kMaxBalancedUtilization);
+    capacity.stops_job =
+        shares_.is_evicted(server_id) && shares_.get_time_without_commits() >= rpc::kNodeTimeout;
+    const auto& stalled_shards = server.report.stalled_shards();
+    capacity.stalled_shards = std::span(stalled_shards.data(), stalled_shards.size());
+  }
+  return capacities;
+}
+
+std::vector<double> ServerAssessor::list_shard_weights() const {
+  return estimate_shard_weights(servers_.get_servers(), get_map().shards_size());
+}
+
+std::string ServerAssessor::describe_replica_sizes(protocol::ServerId server_id) const {
+  const std::vector<double> weights = list_shard_weights();
+  double total_weight = 0;
+  for (int shard = 0; shard < get_map().shards_size(); ++shard) {
+    if (protocol::find_replica(get_map().shards(shard), server_id)) total_weight += weights[shard];
+  }
+  return describe_requirement(servers_.get_servers(), total_weight);
+}
+
+void ServerAssessor::log_liveness_changes() {
+  for (protocol::ServerId server_id = 0; server_id < servers_.get_servers().size(); ++server_id) {
+    const ServerHealth& server = servers_.get_servers()[server_id];
+    const std::string& name = get_map().servers(server_id).name();
+    // A lost server may start and exit again between two ticks.
+    if (server.liveness == Liveness::kLost &&
+        (logged_losses_.insert(server_id).second ||
+         (server.has_reported_exit && last_errors_[server_id] != server.last_error))) {
+      spdlog::warn("server {} is lost: {}", name, server.last_error);
+      last_errors_[server_id] = server.last_error;
+    } else if (server.liveness == Liveness::kLive && logged_losses_.erase(server_id) > 0) {
+      spdlog::info("server {} has returned", name);
+    }
+  }
+}
+
+bool ServerAssessor::has_unreachable_source(protocol::ServerId server_id) const {
+  const pb::ServerReport& report = servers_.get_servers()[server_id].report;
+  if (report.stalled_shards().empty()) return false;
+  // Placement deals with a lack of memory.
+  if (report.resources().free_memory_bytes() <
+          2 * estimate_replica_size(servers_.get_servers()).memory_bytes ||
+      !report.resources().exhausted_resource().empty()) {
+    return false;
+  }
+  const auto is_source = [&](const pb::ShardMap::Replica& replica) {
+    const ServerHealth& server = servers_.get_servers()[replica.server_id()];
+    return replica.synced() && server.liveness == Liveness::kLive && !server.is_suspected;
+  };
+  return std::ranges::any_of(report.stalled_shards(), [&](protocol::ShardId shard) {
+    return std::cmp_less(shard, get_map().shards_size()) &&
+           protocol::find_replica(get_map().shards(shard), server_id) != nullptr &&
+           std::ranges::any_of(get_map().shards(shard).replicas(), is_source);
+  });
+}
+
+// Workers' reports lag behind the end of a shortage. A hung disk causes one too.
+bool ServerAssessor::lacks_capacity(const ServerHealth& server) const {
+  const std::chrono::milliseconds disk_stall(
+      std::max(server.report.sync_stall_ms(), server.report.checkpoint_stall_ms()));
+  return server.shortage_time && disk_stall < rpc::kNodeTimeout &&
+         context_.get_time_since(*server.shortage_time) < rpc::kNodeTimeout;
+}
+
+void ServerAssessor::update_shares(const std::vector<std::string>& overload_reasons) {
+  const bool is_shared = is_shortage_shared(servers_.get_servers());
+  ServerFailureReports reports = workers_.collect_server_failure_reports();
+  // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
+  const bool awaits_sync_only = reports.busy_worker_count == 0 &&
+                                log_.get_pending_state().count_under_replicated_shards() > 0;
+  std::vector<ServerObservation> observations;
+  for (const ServerHealth& server : servers_.get_servers()) {
+    const protocol::ServerId server_id = observations.size();
+    const base::Duration disk_stall = std::chrono::milliseconds(std::max(
+        server.report.sync_stall_ms(), awaits_sync_only ? server.report.checkpoint_stall_ms() : 0));
+    const base::Duration delay = std::max({server.silence_duration, server.log_delay, disk_stall});
+    const auto waiting_worker_count = reports.worker_counts_by_server[server_id];
+    const bool is_late = 2 * waiting_worker_count > reports.busy_worker_count;
+    const bool is_delaying = 5 * waiting_worker_count > reports.busy_worker_count;
+    // A healthy server has a backlog too while it receives replicas.
+    const bool is_overloaded = !overload_reasons[server_id].empty() &&
+                               log_.get_pending_state().count_under_replicated_shards() == 0;
+    // Until a server's hello arrives or a shared silence ends, only its failure detector may
+    // replace it.
+    const bool is_serving =
+        log_.is_job_running() && server.liveness == Liveness::kLive && !server.is_silence_shared;
+    // Its replicas would only add to the load of the others.
+    const bool shares_shortage = is_shared && lacks_capacity(server);
+    const bool is_blocking_sync = awaits_sync_only && server.liveness == Liveness::kLive &&
+                                  disk_stall >= rpc::kReassignmentDeadline;
+    observations.push_back(
+        {.is_lost = server.liveness == Liveness::kLost,
+         .is_punctual = delay < rpc::kLateHeartbeatDelay,
+         .is_blocking =
+             is_blocking_sync || (is_serving && (is_late || is_overloaded) && !shares_shortage),
+         .is_delaying = is_serving && is_delaying,
+         .lacks_capacity = lacks_capacity(server),
+         .cannot_copy = has_unreachable_source(server_id),
+         .disk_stall = disk_stall});
+  }
+  for (const auto& [server_id, description] :
+       shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
+                      context_.get_running_time())) {
+    spdlog::warn("server {} {}", get_map().servers(server_id).name(), description);
+    if (!shares_.is_evicted(server_id)) continue;
+    last_errors_[server_id] = observations[server_id].cannot_copy
+                                  ? "it could not copy replicas from other servers"
+                                  : "it was too slow: the job waited for it";
+  }
+}
+
+void ServerAssessor::update_speeds() {
+  const protocol::JobState& state = log_.get_pending_state();
+  const std::vector<int> replica_counts = protocol::count_replicas(get_map());
+  std::vector<ServerLoad> loads;
+  // Copying replicas costs CPU time too, and a reduced share inflates the cost of each replica.
+  bool is_steady =
+      std::exchange(metered_map_version_, get_map().version()) == get_map().version() &&
+      state.count_under_replicated_shards() == 0;
+  for (const ServerHealth& server : servers_.get_servers()) {
+    const protocol::ServerId server_id = loads.size();
+    const pb::ServerResources& resources = server.report.resources();
+    loads.push_back({replica_counts[server_id], resources.busy_seconds(),
+                     static_cast<double>(resources.pull_bytes()), server.speed});
+    is_steady &=
+        replica_counts[server_id] == 0 || (server.report.has_resources() && !server.is_suspected &&
+                                           shares_.get_share(server_id) > 0.5);
+  }
+  if (!is_steady) return speed_meter_.interrupt_sample();
+  speed_meter_.add_loads(loads, context_.executor.now(), protocol::get_replica_count(get_map()));
+  // Nothing moves after the seal, so the next job's first map gets the exact speeds for free.
+  const std::vector<double> speeds =
+      speed_meter_.take_speeds(state.get_phase() == pb::PHASE_SEALED ? 0 : kSpeedTolerance);
+  if (!log_.is_job_running()) speed_meter_ = {};
+  if (speeds.empty()) return;
+  spdlog::info("the servers' relative speeds are {:.2f}", fmt::join(speeds, ", "));
+  servers_.set_speeds(speeds);
+}
+
+}  // namespace spotps::coordinator
