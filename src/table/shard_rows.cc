@@ -215,17 +215,44 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
 }
 
 void ShardRows::close_window(int64_t previous_window_number, int64_t window_number) {
+  while (!advance_step(previous_window_number, window_number)) {
+  }
+}
+
+bool ShardRows::advance_step(int64_t previous_window_number, int64_t window_number) {
+  constexpr size_t kStepValueCount = size_t{1} << 15;
   for (auto& entry : tables_) {
     const uint32_t table = entry.first;
-    absl::btree_set<uint64_t>& hashes = entry.second.window_hashes;
-    modify_rows(table, std::vector(hashes.begin(), hashes.end()), [&](const RowBatch& batch) {
+    absl::btree_set<uint64_t>& open_hashes = entry.second.window_hashes;
+    if (open_hashes.empty()) continue;
+    std::vector<uint64_t> hashes(std::clamp<size_t>(
+        kStepValueCount / schema_.get_kernel(table).get_layout().dimension, 1, open_hashes.size()));
+    std::copy_n(open_hashes.begin(), hashes.size(), hashes.begin());
+    modify_rows(table, hashes, [&](const RowBatch& batch) {
       for (std::byte* const row : batch.rows) {
         schema_.find_window_optimizer(table)->take_step(row, previous_window_number, window_number);
       }
     });
-    hashes.clear();
+    open_hashes.erase(open_hashes.begin(), open_hashes.upper_bound(hashes.back()));
     drop_encoded_rows(table);
+    break;
   }
+  return !has_open_window();
+}
+
+bool ShardRows::has_open_window() const {
+  return std::ranges::any_of(tables_,
+                             [](const auto& entry) { return !entry.second.window_hashes.empty(); });
+}
+
+std::unique_ptr<ShardRows> ShardRows::detach_windowed_tables() {
+  auto detached = std::make_unique<ShardRows>(schema_, pool_, salt_);
+  for (auto next = tables_.begin(); next != tables_.end();) {
+    const auto entry = next++;
+    if (schema_.find_window_optimizer(entry->first) != nullptr)
+      detached->tables_.insert(tables_.extract(entry));
+  }
+  return detached;
 }
 
 Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows,

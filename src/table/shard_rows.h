@@ -39,6 +39,15 @@ class ShardRows {
   // Takes the step of the windowed optimizers for a log batch that advances window_number.
   void close_window(int64_t previous_window_number, int64_t window_number);
   bool has_windowed_table() const { return schema_.has_windowed_table(); }
+  // Takes about a millisecond's part of that step, and returns whether it has finished. Until then,
+  // nothing else may use the windowed tables.
+  bool advance_step(int64_t previous_window_number, int64_t window_number);
+  // Returns whether close_window has rows to change.
+  bool has_open_window() const;
+
+  // Moves the windowed tables to the result, which another thread may use until it is attached.
+  std::unique_ptr<ShardRows> detach_windowed_tables();
+  void attach_tables(std::unique_ptr<ShardRows> detached) { tables_.merge(detached->tables_); }
 
   // Assigns packed (key, row) pairs, which is fastest in order of hash. Returns kDataLoss if table
   // or the size is invalid.

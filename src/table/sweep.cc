@@ -26,8 +26,7 @@ void Sweep::BlockOperation::prefetch_input(size_t key_count) const {
 
 void Sweep::add_read(const protocol::Slice& slice, std::byte* output) {
   for (const protocol::Block& block : slice.blocks) {
-    operations_.push_back({&block, block.make_decoder(), output});
-    key_count_ += block.key_count;
+    add_operation({&block, block.make_decoder(), output});
     output += block.key_count * rows_.get_schema().get_reply_bytes(block);
   }
 }
@@ -35,20 +34,42 @@ void Sweep::add_read(const protocol::Slice& slice, std::byte* output) {
 void Sweep::add_update(const protocol::Slice& slice, float staleness_fraction,
                        uint8_t admission_epoch, uint64_t rounding_seed) {
   for (const protocol::Block& block : slice.blocks) {
-    if (protocol::is_assignment(block.operation)) {
-      assign_rows(block, rounding_seed);
-    } else {
-      operations_.push_back({&block, block.make_decoder(), nullptr, staleness_fraction,
-                             admission_epoch, rounding_seed});
-      key_count_ += block.key_count;
-    }
+    add_operation({&block, block.make_decoder(), nullptr, staleness_fraction, admission_epoch,
+                   rounding_seed});
+  }
+}
+
+void Sweep::add_operation(const BlockOperation& operation) {
+  const protocol::Block& block = *operation.block;
+  if (deferred_step_count_ > 0 &&
+      rows_.get_schema().find_window_optimizer(block.table) != nullptr) {
+    deferred_->push_back([operation](ShardRows& rows) {
+      Sweep sweep(rows);
+      sweep.add_operation(operation);
+      sweep.finish();
+      return true;
+    });
+  } else if (protocol::is_assignment(block.operation)) {
+    assign_rows(block, operation.rounding_seed);
+  } else {
+    operations_.push_back(operation);
+    key_count_ += block.key_count;
   }
 }
 
 void Sweep::close_window(int64_t previous_window_number, int64_t window_number) {
   if (!rows_.has_windowed_table()) return;
-  finish();
-  rows_.close_window(previous_window_number, window_number);
+  if (deferred_step_count_ == 0) {
+    const auto is_windowed = [&](const BlockOperation& operation) {
+      return rows_.get_schema().find_window_optimizer(operation.block->table) != nullptr;
+    };
+    if (std::ranges::any_of(operations_, is_windowed)) finish();
+    if (!rows_.has_open_window()) return;
+  }
+  if (deferred_ == nullptr) return rows_.close_window(previous_window_number, window_number);
+  ++deferred_step_count_;
+  deferred_->push_back(
+      [=](ShardRows& rows) { return rows.advance_step(previous_window_number, window_number); });
 }
 
 void Sweep::finish() {

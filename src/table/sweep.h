@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <vector>
 
 #include "table/shard_rows.h"
@@ -13,7 +15,13 @@ namespace spotps::table {
 // Slices and outputs must stay valid, and the rows must not be used otherwise, until finish.
 class Sweep {
  public:
-  explicit Sweep(ShardRows& rows) : rows_(rows) {}
+  // Takes the rows with the windowed tables. It is called until it returns true.
+  using DeferredOperation = absl::AnyInvocable<bool(ShardRows&)>;
+
+  // If deferred is set, a window's step and all later operations on windowed tables are appended to
+  // it, until stop_deferring. Their slices and outputs must stay valid until they have run.
+  explicit Sweep(ShardRows& rows, std::vector<DeferredOperation>* deferred = nullptr)
+      : rows_(rows), deferred_(deferred) {}
 
   void add_read(const protocol::Slice& slice, std::byte* output);
   // rounding_seed differs between commits, and decides how narrow rows are rounded.
@@ -23,6 +31,11 @@ class Sweep {
 
   // Completes the added operations. More may be added afterwards.
   void finish();
+
+  // Returns the number of steps since the last stop_deferring.
+  size_t get_deferred_step_count() const { return deferred_step_count_; }
+  // Requires that all deferred operations have run.
+  void stop_deferring() { deferred_step_count_ = 0; }
 
  private:
   struct BlockOperation {
@@ -36,10 +49,13 @@ class Sweep {
     uint64_t rounding_seed = 0;
   };
 
+  void add_operation(const BlockOperation& operation);
   void assign_rows(const protocol::Block& block, uint64_t rounding_seed);
   void advance_operation(BlockOperation& operation, uint64_t max_hash);
 
   ShardRows& rows_;
+  std::vector<DeferredOperation>* const deferred_;
+  size_t deferred_step_count_ = 0;
   std::vector<BlockOperation> operations_;
   uint64_t key_count_ = 0;
 };

@@ -35,9 +35,6 @@ class ApplyRound final : public SweepTask {
     return segments_;
   }
 
-  bool closes_window() const override {
-    return !batches_.empty() && batches_.back().window_number > start_window_number_;
-  }
   // Thread-safe.
   void add_to_sweep(size_t shard, table::Sweep& sweep) override;
 

@@ -30,6 +30,22 @@ struct RowsWithSchema {
   table::ShardRows rows;
 };
 
+// Calls on_reached once all of its executors have reached it. It does not wait for a window's step.
+class SweepMarker final : public SweepTask {
+ public:
+  SweepMarker(size_t executor_count, base::Task on_reached)
+      : unfinished_count_(executor_count), on_reached_(std::move(on_reached)) {}
+
+  void add_to_sweep(size_t /*part_index*/, table::Sweep& /*sweep*/) override {}
+  void finish_part() override {
+    if (--unfinished_count_ == 0) on_reached_();
+  }
+
+ private:
+  std::atomic<size_t> unfinished_count_;
+  base::Task on_reached_;
+};
+
 struct RunningSweeps {
   std::vector<std::shared_ptr<ShardExecutor>> executors;
   std::atomic<size_t> next_index = 0;
@@ -286,15 +302,13 @@ void ReplicaSet::start_sweeps() {
   const ComputePool& pool = context_.get_compute_pool();
   const auto sweeps = std::make_shared<RunningSweeps>();
   sweeps->compute_runner = pool.submit_task;
-  const auto unfinished_count = std::make_shared<std::atomic<size_t>>(replicas_.size());
+  const auto marker = std::make_shared<SweepMarker>(
+      replicas_.size(), [this, swept_bytes, loop_runner = context_.get_loop_runner()] {
+        loop_runner([this, swept_bytes] { finish_sweeps(swept_bytes); });
+      });
   for (const auto& [shard, replica] : replicas_) {
     sweeps->executors.push_back(replica->get_executor());
-    replica->get_executor()->queue_task(
-        [this, swept_bytes, unfinished_count,
-         loop_runner = context_.get_loop_runner()](table::ShardRows&) {
-          if (--*unfinished_count == 0)
-            loop_runner([this, swept_bytes] { finish_sweeps(swept_bytes); });
-        });
+    replica->get_executor()->queue_task(marker, shard);
   }
   // Half of the threads stay free for pulls, unless the previous sweeps are still running.
   for (size_t count = 0; 2 * count < pool.thread_count; ++count) submit_next_sweep(sweeps);

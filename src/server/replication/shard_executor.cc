@@ -7,55 +7,113 @@ namespace {
 
 // A thread empties the queue at most this often, because it may have a request of its own.
 constexpr int kMaxPassCount = 3;
+// Once the windowed tables have been detached for this many steps, all tasks wait for them. That
+// bounds the slices that their queue holds.
+constexpr size_t kMaxDeferredStepCount = 4;
 
 }  // namespace
 
 ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner)
     : rows_(std::move(rows)),
       compute_runner_(std::move(compute_runner)),
-      sweep_(*rows_),
+      sweep_(*rows_, &deferred_operations_),
       sizes_(measure_sizes()) {}
 
 void ShardExecutor::queue_entry(Entry entry) {
-  const bool is_step =
-      rows_->has_windowed_table() && entry.sweep_task && entry.sweep_task->closes_window();
   const std::scoped_lock lock(mutex_);
-  has_queued_step_ |= is_step;
   queued_entries_.push_back(std::move(entry));
 }
 
-void ShardExecutor::run_tasks(bool takes_steps) {
+bool ShardExecutor::has_runnable_work() const {
+  if (windowed_operations_.empty()) return windowed_rows_ || !queued_entries_.empty();
+  return !queued_entries_.empty() && queued_entries_.front().sweep_task &&
+         sweep_.get_deferred_step_count() < kMaxDeferredStepCount;
+}
+
+void ShardExecutor::run_queued_tasks() {
   std::unique_lock lock(mutex_);
   if (is_running_) return;
-  for (int pass_count = 0; !queued_entries_.empty(); ++pass_count) {
-    if (pass_count == kMaxPassCount || (has_queued_step_ && !takes_steps)) {
+  for (int pass_count = 0; has_runnable_work(); ++pass_count) {
+    if (pass_count == kMaxPassCount) {
       lock.unlock();
       return schedule_queued_tasks();
     }
+    if (windowed_rows_ && windowed_operations_.empty()) {
+      rows_->attach_tables(std::move(windowed_rows_));
+      sweep_.stop_deferring();
+    }
     is_running_ = true;
-    has_queued_step_ = false;
     running_entries_.swap(queued_entries_);
     lock.unlock();
     run_entries();
-    const Sizes sizes = measure_sizes();
     lock.lock();
-    sizes_ = sizes;
+    queued_entries_.insert(queued_entries_.begin(),
+                           std::make_move_iterator(running_entries_.begin()),
+                           std::make_move_iterator(running_entries_.end()));
+    running_entries_.clear();
     is_running_ = false;
   }
 }
 
 void ShardExecutor::run_entries() {
+  const bool is_attached = sweep_.get_deferred_step_count() == 0;
   const auto end = running_entries_.end();
-  for (auto next = running_entries_.begin(); next != end;) {
+  auto next = running_entries_.begin();
+  while (next != end) {
     const auto first = next;
     for (; next != end && next->sweep_task; ++next) {
+      const size_t deferred_count = deferred_operations_.size();
       next->sweep_task->add_to_sweep(next->part_index, sweep_);
+      if (deferred_operations_.size() == deferred_count) continue;
+      deferred_operations_.push_back([task = std::move(next->sweep_task)](table::ShardRows&) {
+        task->finish_part();
+        return true;
+      });
     }
     sweep_.finish();
-    for (const Entry& entry : std::span(first, next)) entry.sweep_task->finish_part();
+    for (const Entry& entry : std::span(first, next)) {
+      if (entry.sweep_task) entry.sweep_task->finish_part();
+    }
+    if (sweep_.get_deferred_step_count() > 0) break;
     for (; next != end && next->row_task; ++next) next->row_task(*rows_);
   }
-  running_entries_.clear();
+  running_entries_.erase(running_entries_.begin(), next);
+  if (is_attached) {
+    const Sizes sizes = measure_sizes();
+    const std::scoped_lock lock(mutex_);
+    sizes_ = sizes;
+  }
+  if (!deferred_operations_.empty()) queue_deferred_operations();
+}
+
+void ShardExecutor::queue_deferred_operations() {
+  std::unique_lock lock(mutex_);
+  if (!windowed_rows_) windowed_rows_ = rows_->detach_windowed_tables();
+  const bool is_idle = windowed_operations_.empty();
+  std::ranges::move(deferred_operations_, std::back_inserter(windowed_operations_));
+  deferred_operations_.clear();
+  lock.unlock();
+  if (is_idle) schedule_windowed_operations();
+}
+
+void ShardExecutor::schedule_windowed_operations() {
+  compute_runner_([self = shared_from_this()] { self->run_windowed_operations(); });
+}
+
+// Each part of a step is a compute task of its own, so that other tasks run in between.
+void ShardExecutor::run_windowed_operations() {
+  std::unique_lock lock(mutex_);
+  while (!windowed_operations_.empty()) {
+    table::Sweep::DeferredOperation& operation = windowed_operations_.front();
+    table::ShardRows& rows = *windowed_rows_;
+    lock.unlock();
+    if (!operation(rows)) return schedule_windowed_operations();
+    operation = nullptr;  // It may own slices, which take long to free.
+    lock.lock();
+    windowed_operations_.pop_front();
+  }
+  lock.unlock();
+  run_queued_tasks();
 }
 
 void ShardExecutor::post_task(RowTask task) {

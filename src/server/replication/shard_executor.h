@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -15,7 +16,6 @@ class SweepTask {
  public:
   virtual ~SweepTask() = default;
 
-  virtual bool closes_window() const { return false; }
   virtual void add_to_sweep(size_t part_index, table::Sweep& sweep) = 0;
   // Called after the sweep of each part.
   virtual void finish_part() {}
@@ -24,6 +24,10 @@ class SweepTask {
 // Gives tasks exclusive access to a replica's rows, in the order in which they were queued. It has
 // no thread of its own, and no thread waits for it: a compute thread that finds it idle runs the
 // queued tasks, and one that finds it busy leaves its task to the other. Thread-safe.
+//
+// A window's step takes long, so the windowed tables are detached for it, and get a second queue
+// with the step and their later operations. Each table still sees its operations in order, and a
+// RowTask waits until the tables are attached again. See journal/window-step.md.
 class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
  public:
   using RowTask = absl::AnyInvocable<void(table::ShardRows&)>;
@@ -42,11 +46,9 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
     queue_entry({std::move(task), part_index});
   }
 
-  // Call it on a compute thread. Returns at once if another thread is running the tasks.
-  void run_queued_tasks() { run_tasks(/*takes_steps=*/true); }
-  // The same for a thread that serves sockets. It leaves a queue with a window's step to a compute
-  // thread, because the stages on its sockets would wait for that step.
-  void run_short_tasks() { run_tasks(/*takes_steps=*/false); }
+  // Call it on a compute thread. Returns at once if another thread is running the tasks. Steps, and
+  // the tasks that wait for one, run in later compute tasks.
+  void run_queued_tasks();
 
   // Queues task and has a compute thread run it.
   void post_task(RowTask task);
@@ -63,20 +65,29 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   };
 
   void queue_entry(Entry entry);
-  void run_tasks(bool takes_steps);
+  // Requires the mutex.
+  bool has_runnable_work() const;
+  // Leaves in running_entries_ those from the first RowTask that has to wait for a step.
   void run_entries();
+  void queue_deferred_operations();
+  void schedule_windowed_operations();
+  void run_windowed_operations();
   void schedule_queued_tasks();
   Sizes measure_sizes() const;
 
   const std::shared_ptr<table::ShardRows> rows_;
   const TaskRunner compute_runner_;
-  // Both belong to the thread that set is_running_.
+  // These belong to the thread that set is_running_.
+  std::vector<table::Sweep::DeferredOperation> deferred_operations_;
   table::Sweep sweep_;
   std::vector<Entry> running_entries_;
 
   mutable std::mutex mutex_;  // Guards the members below. Never held during a task.
   std::vector<Entry> queued_entries_;
-  bool has_queued_step_ = false;
+  // The detached tables, or null. They belong to the task that runs windowed_operations_.
+  std::unique_ptr<table::ShardRows> windowed_rows_;
+  // An operation stays at the front while it runs.
+  std::deque<table::Sweep::DeferredOperation> windowed_operations_;
   bool is_running_ = false;
   Sizes sizes_;
 };

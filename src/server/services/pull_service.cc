@@ -265,7 +265,7 @@ class PullService::PullGroup {
       ShardExecutor& executor = *view.find_shard(reads.front().shard)->executor;
       for (const Read& read : reads) read.pull->validate_keys(read.index, *view.schema);
       for (Read& read : reads) executor.queue_task(std::move(read.pull), read.index);
-      executor.run_short_tasks();
+      executor.run_queued_tasks();
     }
   }
 

@@ -2,92 +2,180 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "protocol/table_spec.h"
 
 namespace spotps::server {
 namespace {
 
+using protocol::Operation;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class CallbackTask final : public SweepTask {
- public:
-  CallbackTask(bool closes_window, std::function<void()> callback)
-      : closes_window_(closes_window), callback_(std::move(callback)) {}
+constexpr uint32_t kSparseTable = 0;
+constexpr uint32_t kDenseTable = 1;
+// A step takes one compute task for each row.
+constexpr size_t kDimension = 20000;
+constexpr std::array<uint64_t, 3> kKeys = {1, 2, 3};
 
-  bool closes_window() const override { return closes_window_; }
-  void add_to_sweep(size_t /*part_index*/, table::Sweep& /*sweep*/) override { callback_(); }
+pb::JobSpec make_spec() {
+  pb::JobSpec spec;
+  spec.set_shard_count(1);
+  *spec.add_tables() = *protocol::parse_table_spec("sparse:float32:20000:add");
+  *spec.add_tables() = *protocol::parse_table_spec("dense:float32:20000:adam:learning_rate=1");
+  return spec;
+}
 
- private:
-  bool closes_window_;
-  std::function<void()> callback_;
+protocol::Slice make_slice(uint32_t table, Operation operation,
+                           const std::vector<float>& values = {}) {
+  return protocol::decode_slices(
+             protocol::encode_slice(0, table, operation, kKeys, std::as_bytes(std::span(values))))
+      ->front();
+}
+
+struct CallbackTask final : SweepTask {
+  void add_to_sweep(size_t /*part_index*/, table::Sweep& sweep) override { on_sweep(sweep); }
+  void finish_part() override { on_finish(); }
+
+  std::function<void(table::Sweep&)> on_sweep;
+  std::function<void()> on_finish = [] {};
 };
 
 // An executor whose compute tasks run only on request.
 class ManualExecutor {
  public:
-  explicit ManualExecutor(const std::string& optimizer) : schema_(make_spec(optimizer)) {}
+  void queue_update(uint32_t table, float value) {
+    queue_sweep([slice = make_slice(table, Operation::kUpdate,
+                                    std::vector(kKeys.size() * kDimension, value))](
+                    table::Sweep& sweep) { sweep.add_update(slice, 0); });
+  }
+  void queue_step() {
+    queue_sweep([](table::Sweep& sweep) { sweep.close_window(0, 1); });
+  }
+  void queue_read(uint32_t table, const std::string& name) {
+    const base::Buffer reply(kKeys.size() * kDimension * sizeof(float));
+    queue_sweep([slice = make_slice(table, Operation::kRead),
+                 reply](table::Sweep& sweep) { sweep.add_read(slice, reply.data()); },
+                [=, this] { record_result(name, base::hash_bytes(reply.span())); });
+  }
+  void queue_row_task(const std::string& name) {
+    executor_->queue_task([=, this](table::ShardRows& rows) {
+      record_result(name,
+                    base::hash_bytes(rows.copy_packed_rows(kSparseTable, kKeys),
+                                     base::hash_bytes(rows.copy_packed_rows(kDenseTable, kKeys))));
+    });
+  }
 
-  void queue_task(
-      const std::string& name, bool closes_window, const std::function<void()>& callback = [] {}) {
-    executor_->queue_task(std::make_shared<CallbackTask>(closes_window,
-                                                         [this, name, callback] {
-                                                           finished_names_.push_back(name);
-                                                           callback();
-                                                         }),
-                          0);
+  // Returns the number of compute tasks that have run.
+  size_t run_tasks(size_t max_compute_task_count) {
+    executor_->run_queued_tasks();
+    size_t count = 0;
+    for (; count < max_compute_task_count && !compute_tasks_.empty(); ++count) {
+      compute_tasks_.front()();
+      compute_tasks_.pop_front();
+    }
+    return count;
   }
-  void run_short_tasks() { executor_->run_short_tasks(); }
-  void run_compute_tasks() {
-    for (base::Task& task : std::exchange(compute_tasks_, {})) task();
-  }
+
   std::vector<std::string> take_finished_names() { return std::exchange(finished_names_, {}); }
+  const std::map<std::string, uint64_t>& get_results() const { return results_; }
+  uint64_t get_row_count() const { return executor_->get_sizes().row_count; }
 
  private:
-  static pb::JobSpec make_spec(const std::string& optimizer) {
-    pb::JobSpec spec;
-    spec.set_shard_count(1);
-    *spec.add_tables() = *protocol::parse_table_spec("w:float32:2:" + optimizer);
-    return spec;
+  void queue_sweep(
+      std::function<void(table::Sweep&)> on_sweep, std::function<void()> on_finish = [] {}) {
+    const auto task = std::make_shared<CallbackTask>();
+    task->on_sweep = std::move(on_sweep);
+    task->on_finish = std::move(on_finish);
+    executor_->queue_task(task, 0);
+  }
+  void record_result(const std::string& name, uint64_t hash) {
+    finished_names_.push_back(name);
+    results_[name] = hash;
   }
 
-  table::TableSchema schema_;
+  const table::TableSchema schema_{make_spec()};
   std::vector<std::string> finished_names_;
-  std::vector<base::Task> compute_tasks_;
+  std::map<std::string, uint64_t> results_;
+  std::deque<base::Task> compute_tasks_;
   std::shared_ptr<ShardExecutor> executor_ = std::make_shared<ShardExecutor>(
       std::make_shared<table::ShardRows>(schema_, std::make_shared<table::MemoryPool>(4096), 7),
       [this](base::Task task) { compute_tasks_.push_back(std::move(task)); });
 };
 
-TEST(ShardExecutorTest, LeavesAStepAndTheReadBehindItToAComputeThread) {
-  ManualExecutor executor("muon");
-  executor.queue_task("step", /*closes_window=*/true);
-  executor.queue_task("read", /*closes_window=*/false);
-  executor.run_short_tasks();
-  EXPECT_THAT(executor.take_finished_names(), IsEmpty());
-  executor.run_compute_tasks();
-  EXPECT_THAT(executor.take_finished_names(), ElementsAre("step", "read"));
+TEST(ShardExecutorTest, OnlyReadsOfWindowedTablesAndRowTasksWaitForAStep) {
+  ManualExecutor executor;
+  executor.queue_update(kDenseTable, 1);
+  executor.queue_read(kDenseTable, "dense before");
+  executor.queue_step();
+  executor.queue_read(kDenseTable, "dense after");
+  executor.queue_read(kSparseTable, "sparse");
+  executor.run_tasks(0);
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("dense before", "sparse"));
 
-  executor.queue_task("later read", /*closes_window=*/false);
-  executor.run_short_tasks();
-  EXPECT_THAT(executor.take_finished_names(), ElementsAre("later read"));
+  executor.run_tasks(1);
+  executor.queue_read(kSparseTable, "sparse during");
+  executor.queue_row_task("row task");
+  executor.run_tasks(1);
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("sparse during"));
+  EXPECT_EQ(executor.get_row_count(), kKeys.size());
+
+  EXPECT_EQ(executor.run_tasks(SIZE_MAX), 1);
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("dense after", "row task"));
+  EXPECT_NE(executor.get_results().at("dense after"), executor.get_results().at("dense before"));
 }
 
-TEST(ShardExecutorTest, LeavesAStepThatArrivesDuringAReadToAComputeThread) {
-  ManualExecutor executor("adam");
-  executor.queue_task("read", /*closes_window=*/false,
-                      [&] { executor.queue_task("step", /*closes_window=*/true); });
-  executor.run_short_tasks();
+TEST(ShardExecutorTest, AWindowWithoutGradientsDelaysNothing) {
+  ManualExecutor executor;
+  executor.queue_update(kSparseTable, 1);
+  executor.queue_step();
+  executor.queue_read(kDenseTable, "read");
+  executor.run_tasks(0);
   EXPECT_THAT(executor.take_finished_names(), ElementsAre("read"));
-  executor.run_compute_tasks();
-  EXPECT_THAT(executor.take_finished_names(), ElementsAre("step"));
 }
 
-TEST(ShardExecutorTest, ClosingAWindowIsShortWithoutAWindowedTable) {
-  ManualExecutor executor("sgd");
-  executor.queue_task("round", /*closes_window=*/true);
-  executor.run_short_tasks();
-  EXPECT_THAT(executor.take_finished_names(), ElementsAre("round"));
+TEST(ShardExecutorTest, AllTasksWaitWhenStepsFallBehind) {
+  ManualExecutor executor;
+  for (int index = 0; index < 10; ++index) {
+    executor.queue_update(kDenseTable, 1);
+    executor.queue_step();
+    executor.run_tasks(0);
+  }
+  executor.queue_read(kSparseTable, "sparse");
+  executor.run_tasks(0);
+  EXPECT_THAT(executor.take_finished_names(), IsEmpty());
+  executor.run_tasks(SIZE_MAX);
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("sparse"));
+}
+
+TEST(ShardExecutorTest, ResultsDoNotDependOnWhenStepsRun) {
+  const auto run_operations = [](uint64_t seed, bool finishes_each) {
+    std::mt19937_64 generator(seed);
+    ManualExecutor executor;
+    for (int index = 0; index < 60; ++index) {
+      const uint64_t choice = generator() % 12;
+      if (choice < 4) {
+        executor.queue_update(choice == 0 ? kSparseTable : kDenseTable, index % 7 - 3.0F);
+      } else if (choice < 7) {
+        executor.queue_step();
+      } else if (choice < 11) {
+        executor.queue_read(choice % 2, std::to_string(index));
+      } else {
+        executor.queue_row_task(std::to_string(index));
+      }
+      const size_t task_count = generator() % 4;
+      if (finishes_each || task_count < 3)
+        executor.run_tasks(finishes_each ? SIZE_MAX : task_count);
+    }
+    executor.run_tasks(SIZE_MAX);
+    return std::pair(executor.get_results(), executor.get_row_count());
+  };
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    EXPECT_EQ(run_operations(seed, /*finishes_each=*/false),
+              run_operations(seed, /*finishes_each=*/true))
+        << seed;
+  }
 }
 
 }  // namespace
