@@ -6,6 +6,7 @@ columns with `spotps export`. Shares no code with the product.
 """
 
 import argparse
+import json
 import subprocess
 import sys
 from pathlib import Path
@@ -16,6 +17,8 @@ from numpy.typing import NDArray
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "build" / "spotps"
 # A float64 sum of this many 32-bit integers is exact.
 UPDATES_PER_CHUNK = 1 << 20
+DENSE_DIMENSION = 4096
+DESCRIPTOR_VALUE_COUNT = 32
 
 
 def mix64(value: NDArray[np.uint64]) -> NDArray[np.uint64]:
@@ -52,15 +55,46 @@ def read_nonzero_rows(binary: Path, model_directory: Path) -> dict[int, tuple[in
         [binary, "export", "--model", model_directory, "--format", "tsv"], text=True)
     rows = {}
     for line in export.splitlines():
-        key, *values = map(int, line.split("\t")[1:])
+        table, *fields = line.split("\t")
+        if table == "dense":
+            continue
+        key, *values = map(int, fields)
         if key in rows:
             raise AssertionError(f"key {key} is exported twice")
         rows[key] = tuple(values)
     return {key: row for key, row in rows.items() if any(row)}
 
 
+def compute_expected_dense_rows(commits: NDArray[np.uint64], row_count: int) -> NDArray[np.int64]:
+    sums = np.zeros(row_count * DENSE_DIMENSION, dtype=np.int64)
+    indexes = np.arange(len(sums), dtype=np.uint64)
+    partitions, clocks, attempt_ids = commits.T
+    for seed in mix64(mix64(mix64(partitions) + clocks) ^ attempt_ids):
+        sums += (mix64(seed + indexes) % np.uint64(15)).astype(np.int64) - 7
+    sums[::64] = 7 * len(commits)
+    return sums.reshape(row_count, DENSE_DIMENSION)
+
+
+def check_dense_rows(model_directory: Path, expected_rows: NDArray[np.int64]) -> None:
+    """The momentum must equal the values, and no window may be open."""
+    parts = json.loads((model_directory / "model.json").read_text())["tables"][1]["parts"]
+    records = np.concatenate([np.load(model_directory / part["file"]) for part in parts])
+    if sorted(records["key"].tolist()) != list(range(len(expected_rows))):
+        raise AssertionError(f"table dense has {len(records)} rows; expected the keys below "
+                             f"{len(expected_rows)}")
+    records = records[np.argsort(records["key"])]
+    open_sums, momenta = np.hsplit(records["state"][:, DESCRIPTOR_VALUE_COUNT:], 2)
+    for name, actual, expected in [("value", records["values"], expected_rows),
+                                   ("momentum", momenta, expected_rows),
+                                   ("open sum", open_sums, 0 * expected_rows)]:
+        for key, column in np.argwhere(actual != expected):
+            raise AssertionError(f"{name} {column} of dense key {key} is {actual[key, column]}; "
+                                 f"expected {expected[key, column]}")
+
+
 def check_integer_sums(output_directory: Path, *, partition_count: int, clock_count: int,
-                       key_count: int, keys_per_unit: int, binary: Path = DEFAULT_BINARY) -> None:
+                       key_count: int, keys_per_unit: int, dense_row_count: int = 0,
+                       binary: Path = DEFAULT_BINARY) -> None:
     """Raises AssertionError unless each unit committed once and the model is their exact sum."""
     commits = read_commits(output_directory)
     unit_indexes = np.sort(commits[:, 1] * np.uint64(partition_count) + commits[:, 0])
@@ -74,6 +108,9 @@ def check_integer_sums(output_directory: Path, *, partition_count: int, clock_co
         if expected_rows.get(key) != actual_rows.get(key):
             raise AssertionError(
                 f"key {key} is {actual_rows.get(key)}; expected {expected_rows.get(key)}")
+    if dense_row_count > 0:
+        check_dense_rows(output_directory / "model",
+                         compute_expected_dense_rows(commits, dense_row_count))
 
 
 def main() -> None:
@@ -81,12 +118,14 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     for option in ["--partitions", "--clocks", "--keys", "--keys-per-unit"]:
         parser.add_argument(option, type=int, required=True, help="as given to spotps train")
+    parser.add_argument("--dense-rows", type=int, default=0, help="as given to spotps train")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     arguments = parser.parse_args()
     try:
         check_integer_sums(arguments.output_directory, partition_count=arguments.partitions,
                            clock_count=arguments.clocks, key_count=arguments.keys,
-                           keys_per_unit=arguments.keys_per_unit, binary=arguments.binary)
+                           keys_per_unit=arguments.keys_per_unit,
+                           dense_row_count=arguments.dense_rows, binary=arguments.binary)
     except (AssertionError, OSError, subprocess.CalledProcessError) as error:
         sys.exit(f"error: {error}")
     print("exact")

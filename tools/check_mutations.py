@@ -105,6 +105,24 @@ MUTATIONS = [
         "if (batch.window_number > previous_window_number && batch.window_number != 1) {",
     ),
     Mutation(
+        "encoding a row again after its step",
+        "src/table/shard_rows.cc",
+        "drop_encoded_rows(table);\n    break;",
+        "break;",
+    ),
+    Mutation(
+        "queuing the operations on windowed tables behind a step",
+        "src/table/sweep.cc",
+        "if (deferred_step_count_ > 0 &&",
+        "if (deferred_step_count_ > 0 && operation.reply == nullptr &&",
+    ),
+    Mutation(
+        "a snapshot's wait for a step",
+        "src/server/replication/shard_executor.cc",
+        "if (sweep_.get_deferred_step_count() > 0) break;",
+        "",
+    ),
+    Mutation(
         "keeping an open window across a checkpoint or snapshot",
         "src/table/shard_rows.cc",
         "copy_batch);\n  return {};",

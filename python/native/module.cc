@@ -61,11 +61,21 @@ void update_rows(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
       [&](Unit& unit) { return unit.update(table, view_array(keys), view_array(values)); }));
 }
 
+void update_quantized_rows(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
+                           const Array<float>& values, uint32_t bit_count) {
+  raise_if_error(shared.call([&](Unit& unit) {
+    return unit.update_quantized(table, view_array(keys), view_array(values), bit_count);
+  }));
+}
+
 std::vector<PendingPull> start_pulls(
-    SharedUnit& shared, const std::vector<std::pair<TableId, Array<uint64_t>>>& requests) {
+    SharedUnit& shared,
+    const std::vector<std::tuple<TableId, Array<uint64_t>, uint32_t>>& requests) {
   std::vector<TableKeys> views;
   views.reserve(requests.size());
-  for (const auto& [table, keys] : requests) views.push_back({table, view_array(keys)});
+  for (const auto& [table, keys, bit_count] : requests) {
+    views.push_back({table, view_array(keys), bit_count});
+  }
   return unwrap_result(shared.call([&](Unit& unit) { return unit.start_pulls(views); }));
 }
 
@@ -154,6 +164,7 @@ void bind_unit(py::module_& module) {
           [](SharedUnit& shared) { shared.call(&client::EncodedAccess::require_observed_commits); })
       .def("update", &update_rows<float>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("update", &update_rows<int64_t>, "table"_a, "keys"_a, "values"_a.noconvert())
+      .def("update_quantized", &update_quantized_rows)
       .def("set_metrics",
            [](SharedUnit& shared, uint64_t example_count, std::optional<double> loss_sum,
               double label_sum) {

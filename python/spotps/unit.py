@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -87,18 +87,19 @@ class Unit:
     def has_ended(self) -> bool:
         return self._native_unit.has_ended()
 
-    def pull(self, table: str, keys: ArrayLike) -> NDArray[Any]:
+    def pull(self, table: str, keys: ArrayLike, *, bit_count: int = 0) -> NDArray[Any]:
         """Returns the rows of keys, with shape [len(keys), dimension].
 
         Keys may be in any order and may repeat. The rows include every unit with a clock of at most
         clock - staleness_bound - 1 and every push that this worker has seen saved, but not this
         unit's own updates. With muon and adam, a push changes the rows only when its window closes.
+        bit_count is as in update, but values are rounded to nearest; a validation unit ignores it.
         """
-        return self.start_pull(table, keys).wait()
+        return self.start_pull(table, keys, bit_count=bit_count).wait()
 
-    def start_pull(self, table: str, keys: ArrayLike) -> PendingPull:
+    def start_pull(self, table: str, keys: ArrayLike, *, bit_count: int = 0) -> PendingPull:
         """Starts a pull without blocking."""
-        return self.start_pulls({table: keys})[table]
+        return self._start_pulls([(table, keys, bit_count)])[0]
 
     def pull_tables(self, keys: Mapping[str, ArrayLike]) -> dict[str, NDArray[Any]]:
         """Returns the rows of keys[table] for each table, in one round trip."""
@@ -106,22 +107,32 @@ class Unit:
 
     def start_pulls(self, keys: Mapping[str, ArrayLike]) -> dict[str, PendingPull]:
         """Starts pull_tables without blocking."""
-        requests = [(find_table(self.job.tables, name), convert_keys(keys[name])) for name in keys]
-        native_pulls = self._native_unit.start_pulls(
-            [(table.index, key_array) for table, key_array in requests])
-        return {table.name: PendingPull(native_pull, table, len(key_array))
-                for (table, key_array), native_pull in zip(requests, native_pulls)}
+        return dict(zip(keys, self._start_pulls([(name, keys[name], 0) for name in keys])))
 
-    def update(self, table: str, keys: ArrayLike, values: ArrayLike) -> None:
+    def _start_pulls(self, requests: Sequence[tuple[str, ArrayLike, int]]) -> list[PendingPull]:
+        """Each request is a table, keys and a bit_count."""
+        tables = [find_table(self.job.tables, name) for name, _, _ in requests]
+        native_requests = [(table.index, convert_keys(keys), bit_count)
+                           for table, (_, keys, bit_count) in zip(tables, requests)]
+        return [PendingPull(native_pull, table, len(keys)) for table, (_, keys, _), native_pull
+                in zip(tables, native_requests, self._native_unit.start_pulls(native_requests))]
+
+    def update(self, table: str, keys: ArrayLike, values: ArrayLike, *, bit_count: int = 0) -> None:
         """Buffers values[i] as an update of keys[i].
 
         All of a unit's updates of one key are summed before the table's optimizer sees them. Raises
         ValueError, and buffers nothing, for a wrong shape or a value that is not finite.
+
+        With a bit_count from 2 to 8 and distinct keys, each value travels in that many bits. 64
+        consecutive values share a scale, and are rounded at random without bias.
         """
         table_info = find_table(self.job.tables, table)
         key_array = convert_keys(keys)
-        self._native_unit.update(table_info.index, key_array,
-                                 convert_updates(table_info, len(key_array), values))
+        rows = convert_updates(table_info, len(key_array), values)
+        if bit_count == 0:
+            self._native_unit.update(table_info.index, key_array, rows)
+        else:
+            self._native_unit.update_quantized(table_info.index, key_array, rows, bit_count)
 
     def assign(self, table: str, keys: ArrayLike, values: ArrayLike, *,
                if_absent: bool = False) -> None:

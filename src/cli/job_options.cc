@@ -76,6 +76,8 @@ void add_model_options(OptionGroup group, submit::JobOptions& options) {
   group.add_count("--keys", options.key_count, "integer without --data: key range [1000000]");
   group.add_count("--keys-per-unit", options.keys_per_unit,
                   "integer without --data: updates per unit [1000]");
+  group.add_count("--dense-rows", options.dense_row_count,
+                  "integer without --data: rows of a windowed table [none]");
 }
 
 void add_schedule_options(OptionGroup group, submit::JobOptions& options) {

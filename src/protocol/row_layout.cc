@@ -30,6 +30,7 @@ uint32_t count_state_values(pb::OptimizerKind optimizer, const pb::ColumnGroup& 
       return accumulator_count + group.column_count();
     case pb::OPTIMIZER_MUON:
     case pb::OPTIMIZER_ADAM:
+    case pb::OPTIMIZER_WINDOWED_ADD:
       return count_window_state_values(optimizer, group.column_count());
     default:
       return 0;

@@ -34,6 +34,7 @@ constexpr auto kOptimizers = std::to_array<OptimizerDescription>({
     {pb::OPTIMIZER_FTRL, "ftrl"},
     {pb::OPTIMIZER_MUON, "muon", 3},
     {pb::OPTIMIZER_ADAM, "adam", 0.003F},
+    {pb::OPTIMIZER_WINDOWED_ADD, "windowed-add"},
 });
 
 const OptimizerDescription* find_optimizer(pb::OptimizerKind kind) {

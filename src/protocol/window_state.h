@@ -29,7 +29,8 @@ struct RowMatrix {
 constexpr uint32_t kRowMatrixValueCount = kMaxRowMatrixCount * sizeof(RowMatrix) / sizeof(float);
 
 constexpr bool is_windowed(pb::OptimizerKind optimizer) {
-  return optimizer == pb::OPTIMIZER_MUON || optimizer == pb::OPTIMIZER_ADAM;
+  return optimizer == pb::OPTIMIZER_MUON || optimizer == pb::OPTIMIZER_ADAM ||
+         optimizer == pb::OPTIMIZER_WINDOWED_ADD;
 }
 
 constexpr uint32_t count_window_state_values(pb::OptimizerKind optimizer, uint32_t dimension) {

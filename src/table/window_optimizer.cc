@@ -143,6 +143,14 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void take_adam_step(const MatrixView matrix,
   });
 }
 
+void take_exact_step(const MatrixView& matrix) {
+  matrix.for_each_index([&](size_t index) {
+    matrix.values[index] += matrix.gradients[index];
+    matrix.momenta[index] += matrix.gradients[index];
+    matrix.gradients[index] = 0;
+  });
+}
+
 template <typename Element>
 SPOTPS_VECTORIZED [[gnu::flatten]] void add_wire_values(protocol::WireValues<Element> updates,
                                                         std::span<float> sums) {
@@ -161,7 +169,7 @@ double compute_window_fraction(const pb::JobSpec& job) {
 WindowOptimizer::WindowOptimizer(const pb::JobSpec& job, const pb::TableSpec& table)
     : layout_(protocol::make_row_layout(table)),
       rule_version_(job.rule_version()),
-      is_adam_(table.optimizer() == pb::OPTIMIZER_ADAM),
+      optimizer_(table.optimizer()),
       learning_rate_(table.column_groups(0).learning_rate()),
       weight_decay_(table.column_groups(0).weight_decay()),
       window_count_(protocol::get_window_count(job)),
@@ -198,7 +206,9 @@ void WindowOptimizer::take_step(std::byte* row, int64_t previous_window_number,
   const std::vector<MatrixView> matrices =
       list_updated_matrices(reinterpret_cast<float*>(row), layout_.dimension, rule_version_);
   if (matrices.empty()) return;
-  if (is_adam_) {
+  if (optimizer_ == pb::OPTIMIZER_WINDOWED_ADD) {
+    std::ranges::for_each(matrices, take_exact_step);
+  } else if (optimizer_ == pb::OPTIMIZER_ADAM) {
     const std::span<float, 2> bias_corrections(
         reinterpret_cast<float*>(row + layout_.metadata_offset) - 2, 2);
     bias_corrections[0] = update_average(bias_corrections[0], kMomentumDecay, 1);

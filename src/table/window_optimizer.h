@@ -37,7 +37,7 @@ class WindowOptimizer {
 
   protocol::RowLayout layout_;
   uint32_t rule_version_;
-  bool is_adam_;
+  pb::OptimizerKind optimizer_;
   float learning_rate_;
   float weight_decay_;
   int64_t window_count_;

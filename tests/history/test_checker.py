@@ -100,7 +100,31 @@ def test_omitted_old_unit_is_stale_even_after_a_newer_commit():
 def test_wrong_read_is_reported(table, indexes, saved_ids, expected_kind):
     history = make_history()
     add_read(history, 4, table, [history.attempts[index] for index in indexes], saved_ids)
-    assert find_kinds(history) == {expected_kind}
+    is_allowed = (table, expected_kind) == (workload.WINDOW_TABLE, "own_push_missing")
+    assert find_kinds(history) == (set() if is_allowed else {expected_kind})
+
+
+@pytest.mark.parametrize("indexes, expected_kinds", [
+    pytest.param(range(6), set(), id="at the bound"),
+    pytest.param(range(5), {"stale_read"}, id="stale"),
+    pytest.param([*range(6), 5], {"uncommitted_read"}, id="applied twice"),
+    pytest.param([*range(4), 5], {"uncommitted_read"}, id="lost update"),
+])
+def test_quantized_read_is_compared_with_rounded_sums(indexes, expected_kinds):
+    history = make_history()
+    add_read(history, 9, workload.WINDOW_TABLE, [history.attempts[index] for index in indexes])
+    read = history.reads[0]
+    read.rows.values, read.is_quantized = workload.round_pulled_rows(read.rows.values), True
+    assert find_kinds(history) == expected_kinds
+
+
+def test_wrong_optimizer_state_is_reported():
+    history = make_history()
+    rows = history.final_model[workload.WINDOW_TABLE]
+    rows.momenta = rows.values.copy()
+    assert find_kinds(history) == set()
+    rows.momenta[7, 0] -= 1
+    assert find_kinds(history) == {"wrong_model"}
 
 
 @pytest.mark.parametrize("table", TABLES)

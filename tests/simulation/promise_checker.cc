@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "protocol/quantized_rows.h"
+#include "protocol/window_state.h"
+
 namespace spotps::simulation {
 namespace {
 
@@ -11,6 +14,15 @@ std::string describe_unit(protocol::UnitId unit) {
 }
 
 }  // namespace
+
+WindowRow make_window_marker(protocol::AttemptId attempt_id) {
+  constexpr int kMaxCode = protocol::get_max_quantized_code(kWindowMarkerBitCount);
+  WindowRow row = {kMaxCode};
+  for (size_t column = 1; column < row.size(); ++column) {
+    row[column] = base::mix64(base::mix64(attempt_id) + column) % kMaxCode;
+  }
+  return row;
+}
 
 SumUpdate::SumUpdate(protocol::UnitId unit) {
   constexpr uint64_t kKeyCount = 12;
@@ -26,7 +38,8 @@ SumUpdate::SumUpdate(protocol::UnitId unit) {
 PromiseChecker::PromiseChecker(Simulator& simulator, const pb::JobSpec& spec)
     : simulator_(simulator),
       staleness_bound_(spec.staleness_bound()),
-      training_clock_count_(spec.clock_count() - spec.validation_clock_count()) {
+      training_clock_count_(spec.clock_count() - spec.validation_clock_count()),
+      has_window_tables_(std::cmp_greater(spec.tables_size(), kExactWindowTable)) {
   for (protocol::Clock clock = protocol::kLoadClock; clock < spec.clock_count(); ++clock) {
     const uint32_t count =
         clock == protocol::kLoadClock ? spec.load_unit_count() : spec.partition_count();
@@ -71,6 +84,20 @@ void PromiseChecker::check_window_read(const client::Grant& reader, std::span<co
   }
 }
 
+void PromiseChecker::check_exact_window_read(const client::Grant& reader,
+                                             std::span<const float> values) {
+  check_window_read(reader, values);
+  for (size_t index = 0; index < units_.size(); ++index) {
+    WindowRow row;
+    std::copy_n(&values[index * kMarkersPerUnit * kWindowDimension], row.size(), row.begin());
+    if (row != WindowRow{} &&
+        window_markers_.try_emplace(units_[index], row).first->second != row) {
+      simulator_.report_violation(
+          fmt::format("P2/P3: two reads differ in the window of {}", describe_unit(units_[index])));
+    }
+  }
+}
+
 protocol::Clock PromiseChecker::get_last_required_clock(protocol::Clock read_clock) const {
   return std::max(
       read_clock - protocol::Clock{staleness_bound_} - 1,
@@ -102,6 +129,33 @@ void PromiseChecker::check_sums(const Model& model) {
   }
 }
 
+// Requires the winner of every unit.
+void PromiseChecker::check_window_sums(const Model& model) {
+  std::map<uint64_t, WindowRow> expected_sums;
+  for (const protocol::UnitId unit : units_) {
+    if (unit.clock == protocol::kLoadClock || unit.clock >= training_clock_count_) continue;
+    const WindowRow marker = make_window_marker(winners_.at(unit));
+    expected_sums[get_marker_keys(unit)[0]] = marker;
+    std::ranges::transform(expected_sums[0], marker, expected_sums[0].begin(), std::plus());
+    if (window_markers_.try_emplace(unit, marker).first->second != marker) {
+      simulator_.report_violation(fmt::format(
+          "P2: a read of the window of {} lacks its winner's update", describe_unit(unit)));
+    }
+  }
+  Model::value_type expected_rows;
+  for (const auto& [key, sums] : expected_sums) {
+    // The descriptors and the open window's sum are zero, and the momentum equals the values.
+    const std::string values(reinterpret_cast<const char*>(sums.data()), sizeof(sums));
+    expected_rows[key] = values;
+    expected_rows[key]
+        .append(protocol::kRowMatrixValueCount * sizeof(float) + sizeof(sums), 0)
+        .append(values);
+  }
+  if (model[kExactWindowTable] != expected_rows) {
+    simulator_.report_violation("P5: the windowed rows differ from the sums of all units");
+  }
+}
+
 void PromiseChecker::check_model(const Model& model) {
   check_sums(model);
   for (const auto& [key, row] : model[kWindowTable]) {
@@ -120,6 +174,7 @@ void PromiseChecker::check_model(const Model& model) {
     if (row != rows.end()) std::memcpy(values.data(), row->second.data(), sizeof(values));
     check_marker(units_[index / kMarkersPerUnit], values[0], values[1], "the model");
   }
+  if (has_window_tables_) check_window_sums(model);
 }
 
 void PromiseChecker::check_history(const CommitHistory& history) {
@@ -137,6 +192,7 @@ void PromiseChecker::check_history(const CommitHistory& history) {
 
 void PromiseChecker::forget_attempts() {
   winners_.clear();
+  window_markers_.clear();
   outcomes_.clear();
 }
 

@@ -13,16 +13,24 @@ namespace spotps::simulation {
 // whose values depend on the order of application. The units of nearby clocks share rows of
 // kSumTable, which they update after a pull. kWindowTable is optional and has a windowed optimizer:
 // the row of a training unit's first marker key is zero until its window closes, and row 0 is
-// contended.
+// contended. kExactWindowTable comes with it, and has quantized pulls and pushes: a training unit
+// adds make_window_marker to the row of its first marker key, and to row 0.
 constexpr TableId kMarkerTable = 0;
 constexpr TableId kWeightTable = 1;
 constexpr TableId kSumTable = 2;
 constexpr TableId kWindowTable = 3;
+constexpr TableId kExactWindowTable = 4;
 constexpr size_t kMarkersPerUnit = 3;
 constexpr size_t kWindowDimension = 4;
 
 // The stored rows of each table, by key.
-using Model = std::array<std::map<uint64_t, std::string>, 4>;
+using Model = std::array<std::map<uint64_t, std::string>, kExactWindowTable + 1>;
+
+using WindowRow = std::array<float, kWindowDimension>;
+
+// Returns integers that quantization with kWindowMarkerBitCount bits does not change.
+constexpr uint32_t kWindowMarkerBitCount = 8;
+WindowRow make_window_marker(protocol::AttemptId attempt_id);
 
 // A unit's update of kSumTable.
 struct SumUpdate {
@@ -48,6 +56,7 @@ class PromiseChecker {
   void check_read(const client::Grant& reader, const std::set<protocol::UnitId>& saved_units,
                   std::span<const int64_t> values);
   void check_window_read(const client::Grant& reader, std::span<const float> values);
+  void check_exact_window_read(const client::Grant& reader, std::span<const float> values);
   void record_outcome(const client::Grant& grant, PushOutcome outcome);
   void check_model(const Model& model);
   void check_history(const CommitHistory& history);
@@ -60,12 +69,15 @@ class PromiseChecker {
  private:
   protocol::Clock get_last_required_clock(protocol::Clock read_clock) const;
   void check_sums(const Model& model);
+  void check_window_sums(const Model& model);
   void check_marker(protocol::UnitId unit, int64_t count, protocol::AttemptId attempt_id,
                     std::string_view source);
 
   Simulator& simulator_;
   const uint32_t staleness_bound_;
   const protocol::Clock training_clock_count_;
+  const bool has_window_tables_;
+  std::map<protocol::UnitId, WindowRow> window_markers_;  // As first read.
   std::vector<protocol::UnitId> units_;
   std::vector<uint64_t> marker_keys_;
   std::map<protocol::UnitId, protocol::AttemptId>

@@ -45,6 +45,8 @@ pb::JobSpec make_job_spec(const ClusterShape& shape, uint64_t seed) {
     spec.set_window_unit_count(shape.window_unit_count);
     *spec.add_tables() =
         *protocol::parse_table_spec(fmt::format("windows:float32:{}:muon", kWindowDimension));
+    *spec.add_tables() =
+        *protocol::parse_table_spec(fmt::format("exact:float32:{}:windowed-add", kWindowDimension));
   }
   spec.set_validation_clock_count(shape.validation_clock_count);
   return spec;

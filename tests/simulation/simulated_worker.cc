@@ -5,8 +5,8 @@
 namespace spotps::simulation {
 namespace {
 
-void add_window_updates(const client::JobLayout& layout, uint64_t own_key, float value,
-                        client::UpdateBatch& batch) {
+void add_window_updates(const client::JobLayout& layout, protocol::AttemptId attempt_id,
+                        uint64_t own_key, float value, client::UpdateBatch& batch) {
   const std::array<uint64_t, 2> keys = {0, own_key};
   std::vector<float> initial_row = {value, 1, 2, 3, /* a 2 x 2 matrix */ 2, 2, 1, 1};
   initial_row.resize(layout.rows[kWindowTable].row_bytes / sizeof(float));
@@ -18,6 +18,13 @@ void add_window_updates(const client::JobLayout& layout, uint64_t own_key, float
   const std::array<float, 2 * kWindowDimension> gradients = {value, -0.7F, 0.3F, 1 - value,
                                                              1,     value, 0,    0};
   SPOTPS_CHECK(batch.add_updates<float>(kWindowTable, keys, gradients).ok());
+  const WindowRow marker = make_window_marker(attempt_id);
+  std::vector<float> markers(marker.begin(), marker.end());
+  markers.insert(markers.end(), marker.begin(), marker.end());
+  SPOTPS_CHECK(batch
+                   .add_quantized_updates(kExactWindowTable, keys, markers, kWindowMarkerBitCount,
+                                          attempt_id)
+                   .ok());
 }
 
 }  // namespace
@@ -71,17 +78,22 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
   std::vector<client::ShardRead> reads = plan.encode_reads();
   const size_t marker_read_count = reads.size();
   std::optional<client::PullPlan> window_plan;
+  std::optional<client::PullPlan> exact_plan;
   if (layout_->rows.size() > kWindowTable) {
     window_plan =
         *client::PullPlan::create(*layout_, kWindowTable, get_checker().get_marker_keys());
     std::ranges::move(window_plan->encode_reads(), std::back_inserter(reads));
+    exact_plan =
+        *client::PullPlan::create(*layout_, kExactWindowTable, get_checker().get_marker_keys(),
+                                  protocol::Operation::kReadQuantized, kWindowMarkerBitCount);
+    std::ranges::move(exact_plan->encode_reads(), std::back_inserter(reads));
   }
   sum_plan_ = std::make_shared<client::PullPlan>(
       *client::PullPlan::create(*layout_, kSumTable, SumUpdate(grant.unit).keys));
   std::ranges::move(sum_plan_->encode_reads(), std::back_inserter(reads));
   session_.pull(
       grant.attempt_id, std::move(reads),
-      [this, grant, plan, window_plan, marker_read_count,
+      [this, grant, plan, window_plan, exact_plan, marker_read_count,
        saved_units = saved_units_](const Result<client::PulledValues>& pulled) {
         if (!pulled.ok()) {
           if (pulled.status().code() != ErrorCode::kAborted) {
@@ -102,6 +114,9 @@ void SimulatedWorker::pull_markers(const client::Grant& grant) {
           SPOTPS_CHECK(
               window_plan->decode_values(*pulled, std::span(rows), marker_read_count).ok());
           get_checker().check_window_read(grant, rows);
+          SPOTPS_CHECK(
+              exact_plan->decode_values(*pulled, std::span(rows), 2 * marker_read_count).ok());
+          get_checker().check_exact_window_read(grant, rows);
         }
         executor_.post_after(simulator_.draw_duration(compute_time_ / 2, compute_time_),
                              [this, grant] { finish_computing(grant); });
@@ -160,7 +175,7 @@ void SimulatedWorker::add_unit_updates(const client::Grant& grant,
     SPOTPS_CHECK(batch.add_updates<int64_t>(kSumTable, sums.keys, sums.values).ok());
     if (layout_->rows.size() > kWindowTable &&
         grant.unit.clock < protocol::get_training_clock_count(session_.get_spec())) {
-      add_window_updates(*layout_, marker_keys[0], gradients[0], batch);
+      add_window_updates(*layout_, grant.attempt_id, marker_keys[0], gradients[0], batch);
     }
   }
 }

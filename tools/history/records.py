@@ -13,7 +13,7 @@ import numpy as np
 
 from spotps.faults.records import AppliedFault
 
-from .workload import CHECKED_DIMENSION, CHECKED_TABLES, Array
+from .workload import CHECKED_DIMENSION, CHECKED_TABLES, WINDOW_TABLE, Array
 
 FORMAT_VERSION = 1
 
@@ -22,6 +22,7 @@ FORMAT_VERSION = 1
 class Rows:
     keys: Array
     values: Array
+    momenta: Array | None = None  # In a model's WINDOW_TABLE.
 
 
 @dataclass
@@ -54,6 +55,7 @@ class Read:
     end_time: float
     process_saved_ids: list[int]
     saved_count: int
+    is_quantized: bool = False
 
 
 @dataclass
@@ -93,8 +95,9 @@ class Recorder:
         if self._file.write(line) != len(line):
             raise OSError(f"short write to {self._path}")
 
-    def write_rows(self, event: str, attempt_id: int, table: str, rows: Rows) -> None:
-        self.write_event(event, attempt_id, table=table,
+    def write_rows(self, event: str, attempt_id: int, table: str, rows: Rows,
+                   is_quantized: bool = False) -> None:
+        self.write_event(event, attempt_id, table=table, is_quantized=is_quantized,
                          keys=base64.b64encode(rows.keys.tobytes()).decode(),
                          values=base64.b64encode(rows.values.tobytes()).decode())
 
@@ -123,7 +126,8 @@ def load_process_events(path: Path, history: History) -> None:
             history.attempts.append(attempts[attempt_id])
         elif event["event"] == "pull":
             history.reads.append(Read(attempts[attempt_id], event["table"], decode_rows(event),
-                                      event["time"], saved_ids, len(saved_ids)))
+                                      event["time"], saved_ids, len(saved_ids),
+                                      event["is_quantized"]))
         elif event["event"] == "update":
             attempts[attempt_id].updates[event["table"]] = decode_rows(event)
         elif event["event"] == "push":
@@ -142,6 +146,8 @@ def read_model(directory: Path) -> dict[str, Rows]:
         if table["spec"]["name"] in CHECKED_TABLES:
             records = np.concatenate([np.load(directory / part["file"]) for part in table["parts"]])
             model[table["spec"]["name"]] = Rows(records["key"], records["values"])
+            if table["spec"]["name"] == WINDOW_TABLE:
+                model[WINDOW_TABLE].momenta = records["state"][:, -CHECKED_DIMENSION:]
     return model
 
 

@@ -18,8 +18,10 @@ KEY_COUNT = 4_000_000
 KEYS_PER_UNIT = 1000
 # With so few shards, each has enough rows for a checkpoint of several chunks.
 SHARD_COUNT = 8
+DENSE_ROW_COUNT = 2
 JOB_OPTIONS = ["--model=integer", f"--partitions={PARTITION_COUNT}", f"--keys={KEY_COUNT}",
-               f"--keys-per-unit={KEYS_PER_UNIT}", f"--shards={SHARD_COUNT}"]
+               f"--keys-per-unit={KEYS_PER_UNIT}", f"--shards={SHARD_COUNT}",
+               f"--dense-rows={DENSE_ROW_COUNT}"]
 MIN_MEAN_RUN_LENGTH = 2
 OUTCOMES_BY_EVENT = {"committed": "saved", "rejected": "rejected", "released": "released"}
 
@@ -77,7 +79,8 @@ def check_run_results(history: History, output_directory: Path,
     try:
         check_integer_sums(output_directory, partition_count=PARTITION_COUNT,
                            clock_count=history.clock_count, key_count=KEY_COUNT,
-                           keys_per_unit=KEYS_PER_UNIT, binary=binary)
+                           keys_per_unit=KEYS_PER_UNIT, dense_row_count=DENSE_ROW_COUNT,
+                           binary=binary)
     except AssertionError as error:
         yield Violation("wrong_model", str(error))
     yield from check_lengths(history)

@@ -1,7 +1,8 @@
 """Checks every value that was read, and the final model, against a replay of commits.tsv.
 
 Replicas apply commits in log order, so a correct row equals, bit for bit, the sum of a prefix of
-the committed updates of its key. Column 0 gives the length of that prefix.
+the committed updates of its key. Column 0 gives the length of that prefix. A quantized read equals
+such a sum after the rounding of a pull.
 """
 
 import math
@@ -12,7 +13,8 @@ import numpy as np
 
 from .outcomes import describe_attempt, list_winners
 from .records import Attempt, History, Read, Rows, Violation
-from .workload import CHECKED_DIMENSION, CHECKED_TABLES, Array, get_shards
+from .workload import (CHECKED_DIMENSION, CHECKED_TABLES, WINDOW_TABLE, Array, get_shards,
+                       round_pulled_rows)
 
 
 @dataclass(frozen=True)
@@ -25,6 +27,7 @@ class RowVersion:
 
 
 UNWRITTEN_VERSION = RowVersion(-math.inf, math.inf, math.inf)
+UNCOMMITTED_READ_ERROR = ("uncommitted_read", "is not the sum of a prefix of the committed updates")
 
 
 def split_rows(rows: Rows) -> Iterator[tuple[int, bytes]]:
@@ -38,6 +41,8 @@ class TableReplay:
     def __init__(self, table: str, winners: list[Attempt], initial_rows: Rows | None) -> None:
         self._zero_row = np.zeros(CHECKED_DIMENSION, CHECKED_TABLES[table])
         self._versions: dict[int, dict[bytes, RowVersion]] = {}
+        self._is_windowed = table == WINDOW_TABLE
+        self._rounded_versions: dict[tuple[int, bytes], list[RowVersion]] = {}
         self.final_rows: dict[int, bytes] = {}
         initial_values = dict(split_rows(initial_rows)) if initial_rows else {}
         updates: dict[int, list[tuple[int, bytes]]] = {key: [] for key in initial_values}
@@ -48,10 +53,13 @@ class TableReplay:
             self._replay_key(key, initial_values.get(key, self._zero_row.tobytes()), key_updates,
                              winners)
 
-    def find_version(self, key: int, row: bytes) -> RowVersion | None:
-        if key in self._versions:
-            return self._versions[key].get(row)
-        return UNWRITTEN_VERSION if row == self._zero_row.tobytes() else None
+    def find_versions(self, key: int, row: bytes, is_quantized: bool) -> list[RowVersion]:
+        """Returns the versions that read as row. Only rounding can make several alike."""
+        if key not in self._versions:
+            return [UNWRITTEN_VERSION] if row == self._zero_row.tobytes() else []
+        if is_quantized:
+            return self._rounded_versions.get((key, row), [])
+        return [self._versions[key][row]] if row in self._versions[key] else []
 
     def format_row(self, row: bytes | None) -> str:
         return "absent" if row is None else str(np.frombuffer(row, self._zero_row.dtype).tolist())
@@ -67,6 +75,9 @@ class TableReplay:
         min_omitted_clocks = np.minimum.accumulate(reversed_clocks)[::-1].tolist()
         versions = map(RowVersion, push_times, [*log_indexes, math.inf], min_omitted_clocks)
         self._versions[key] = {row.tobytes(): version for row, version in zip(sums, versions)}
+        if self._is_windowed:
+            for row, version in zip(round_pulled_rows(sums), self._versions[key].values()):
+                self._rounded_versions.setdefault((key, row.tobytes()), []).append(version)
         self.final_rows[key] = sums[-1].tobytes()
 
 
@@ -74,14 +85,13 @@ def describe_key(table: str, key: int) -> str:
     return f"key {key} of {table} (shard {get_shards(np.array([key], np.uint64))[0]})"
 
 
-def find_read_error(version: RowVersion | None, read: Read, required_clock: int,
+def find_read_error(version: RowVersion, read: Read, required_clock: int,
                     required_log_index: int) -> tuple[str, str] | None:
     """Returns the kind and the reason of a violation, or None."""
-    if version is None:
-        return "uncommitted_read", "is not the sum of a prefix of the committed updates"
     if version.min_omitted_clock <= required_clock:
         return "stale_read", f"omits an update of clock {version.min_omitted_clock:.0f}"
-    if version.first_omitted_log_index <= required_log_index:
+    # A windowed table shows the worker's own push only once its window has closed.
+    if version.first_omitted_log_index <= required_log_index and read.table != WINDOW_TABLE:
         return "own_push_missing", (f"omits commit {version.first_omitted_log_index}, although the "
                                     f"worker had seen commit {required_log_index} saved")
     if version.last_included_push_time > read.end_time:
@@ -97,8 +107,9 @@ def check_reads(history: History, table: str, replay: TableReplay,
         required_log_index = max((log_indexes.get(attempt_id, -1) for attempt_id
                                   in read.process_saved_ids[:read.saved_count]), default=-1)
         for key, row in split_rows(read.rows):
-            version = replay.find_version(key, row)
-            if error := find_read_error(version, read, required_clock, required_log_index):
+            errors = [find_read_error(version, read, required_clock, required_log_index)
+                      for version in replay.find_versions(key, row, read.is_quantized)]
+            if error := all(errors) and (errors[0] if errors else UNCOMMITTED_READ_ERROR):
                 yield Violation(error[0], f"{describe_attempt(read.attempt)} read "
                                 f"{replay.format_row(row)} for {describe_key(table, key)} at "
                                 f"{read.end_time:.3f}, which {error[1]}")
@@ -109,6 +120,8 @@ def check_final_rows(table: str, rows: Rows, replay: TableReplay) -> Iterator[Vi
     actual_rows = dict(split_rows(rows))
     if len(actual_rows) != len(rows.keys):
         yield Violation("wrong_model", f"the table {table} has repeated keys")
+    if rows.momenta is not None and not np.array_equal(rows.momenta, rows.values):
+        yield Violation("wrong_model", f"the optimizer's sums of {table} differ from its values")
     for key in sorted(set(actual_rows) | set(replay.final_rows)):
         actual_row, expected_row = actual_rows.get(key), replay.final_rows.get(key)
         if actual_row != expected_row:

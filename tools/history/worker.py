@@ -57,16 +57,22 @@ class RecordingWorker:
             self._recorder.write_event("released", unit.attempt_id)
             return
         is_sparse = generator.random() < SPARSE_UPDATE_PROBABILITY
-        # The second table is pulled after an update, which must stay invisible.
+        # A later table is pulled after an update, which must stay invisible.
         for table in generator.permutation(list(workload.CHECKED_TABLES)).tolist():
             keys = workload.draw_read_keys(generator, unit.clock)
             self._pull_rows(unit, table, keys)
             if generator.random() >= PULLED_KEYS_PROBABILITY:
                 keys = workload.draw_read_keys(generator, unit.clock)
             rows = Rows(*workload.draw_update(generator, table, keys, is_sparse))
+            bit_count = 0
+            if table == workload.WINDOW_TABLE:
+                self._pull_rows(unit, table, keys, workload.PULL_BIT_COUNT)
+                bit_count = int(generator.integers(2, 9))
+                rows.values = workload.draw_window_values(generator, len(rows.keys), bit_count)
             self._recorder.write_rows("update", unit.attempt_id, table, rows)
-            unit.update(table, rows.keys, rows.values)
+            unit.update(table, rows.keys, rows.values, bit_count=bit_count)
         if not is_sparse:
+            unit.update(workload.MUON_TABLE, *workload.draw_muon_update(generator), bit_count=4)
             is_large = generator.random() < self._large_update_probability
             draw_update = workload.draw_large_update if is_large else workload.draw_bulk_update
             unit.update(workload.BULK_TABLE, *draw_update(generator))
@@ -84,9 +90,10 @@ class RecordingWorker:
         else:
             self._record_answer(unit.attempt_id, unit.push())
 
-    def _pull_rows(self, unit: spotps.Unit, table: str, keys: workload.Array) -> None:
-        rows = Rows(keys, unit.pull(table, keys))
-        self._recorder.write_rows("pull", unit.attempt_id, table, rows)
+    def _pull_rows(self, unit: spotps.Unit, table: str, keys: workload.Array,
+                   bit_count: int = 0) -> None:
+        rows = Rows(keys, unit.pull(table, keys, bit_count=bit_count))
+        self._recorder.write_rows("pull", unit.attempt_id, table, rows, is_quantized=bit_count > 0)
 
     def _hold_last_unit(self, unit: spotps.Unit) -> None:
         if (unit.partition, unit.clock) == (0, self._worker.job.clock_count - 1):

@@ -13,13 +13,22 @@ Array = NDArray[Any]
 
 INTEGER_TABLE = "integers"
 FLOAT_TABLE = "floats"
+# Its optimizer is windowed, and its pushes and some pulls are quantized. Its updates are integers.
+WINDOW_TABLE = "windows"
+# Not checked by value. The digests compare its steps, which run beside the other tables' reads.
+MUON_TABLE = "layers"
 # Not checked by value. It adds optimizer state for the digests, and volume for the checkpoints.
 BULK_TABLE = "bulk"
-CHECKED_TABLES = {INTEGER_TABLE: "int64", FLOAT_TABLE: "float32"}
+CHECKED_TABLES = {INTEGER_TABLE: "int64", FLOAT_TABLE: "float32", WINDOW_TABLE: "float32"}
 CHECKED_DIMENSION = 3
 BULK_DIMENSION = 16
+MUON_DIMENSION = 1000
+MUON_KEY_COUNT = 4
+PULL_BIT_COUNT = 8
 TABLE_OPTIONS = [f"--table={INTEGER_TABLE}:int64:{CHECKED_DIMENSION}:add",
                  f"--table={FLOAT_TABLE}:float32:{CHECKED_DIMENSION}:add",
+                 f"--table={WINDOW_TABLE}:float32:{CHECKED_DIMENSION}:windowed-add",
+                 f"--table={MUON_TABLE}:float32:{MUON_DIMENSION}:muon",
                  f"--table={BULK_TABLE}:float32:{BULK_DIMENSION}:adagrad:initial_stddev=0.1",
                  "--no-in-flight-limit"]
 SHARD_COUNT = 48
@@ -81,6 +90,27 @@ def draw_update(generator: np.random.Generator, table: str, keys: Array,
                         else generator.standard_normal(shape), CHECKED_TABLES[table])
     values[:, 0] = 1
     return keys, values
+
+
+def draw_window_values(generator: np.random.Generator, key_count: int, bit_count: int) -> Array:
+    """The last column has the largest code, so that quantization changes no value."""
+    max_code = 2 ** (bit_count - 1) - 1
+    return np.column_stack([np.ones(key_count), generator.integers(-max_code, max_code, key_count),
+                            generator.choice([-max_code, max_code], key_count)]).astype(np.float32)
+
+
+def round_pulled_rows(rows: Array) -> Array:
+    """Returns what a quantized pull reads of float32 rows; see src/protocol/quantized_rows.h."""
+    zero_code = np.float32(2 ** (PULL_BIT_COUNT - 1))
+    bits = (np.abs(rows).max(axis=1, keepdims=True) / (zero_code - np.float32(1))).view(np.uint32)
+    scales = (np.maximum((bits + 0xffff) >> 16, 0x80) << 16).astype(np.uint32).view(np.float32)
+    codes = np.floor(rows * (np.float32(1) / scales) + zero_code + np.float32(0.5))
+    return np.asarray((codes - zero_code) * scales)
+
+
+def draw_muon_update(generator: np.random.Generator) -> tuple[Array, Array]:
+    return (generator.choice(COMMON_KEYS, MUON_KEY_COUNT, replace=False),
+            generator.standard_normal((MUON_KEY_COUNT, MUON_DIMENSION), dtype=np.float32))
 
 
 def draw_bulk_update(generator: np.random.Generator) -> tuple[Array, Array]:

@@ -19,6 +19,11 @@ ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner 
       sweep_(*rows_, &deferred_operations_),
       sizes_(measure_sizes()) {}
 
+// A queued task may own a snapshot, which needs its tables when it is destroyed.
+ShardExecutor::~ShardExecutor() {
+  if (windowed_rows_) rows_->attach_tables(std::move(windowed_rows_));
+}
+
 void ShardExecutor::queue_entry(Entry entry) {
   const std::scoped_lock lock(mutex_);
   queued_entries_.push_back(std::move(entry));

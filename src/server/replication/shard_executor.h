@@ -39,6 +39,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   };
 
   ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner);
+  ~ShardExecutor();
 
   // task runs during a later call of run_queued_tasks.
   void queue_task(RowTask task) { queue_entry({.row_task = std::move(task)}); }

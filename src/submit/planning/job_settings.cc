@@ -60,6 +60,7 @@ void visit_numeric_settings(const JobOptions& options, pb::ModelKind kind, Visit
   visit("dense-learning-rate", options.dense_learning_rate, network, 1e-12, 1e6);
   visit("keys", options.key_count, formula, 1, UINT64_MAX);
   visit("keys-per-unit", options.keys_per_unit, formula, 1, 4'000'000);
+  visit("dense-rows", options.dense_row_count, formula, 1, 8192);
 }
 
 template <typename Value, typename Minimum, typename Maximum>

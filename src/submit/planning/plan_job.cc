@@ -7,6 +7,7 @@
 #include "models/training/integer_trainer.h"
 #include "protocol/identifiers.h"
 #include "protocol/spec_version.h"
+#include "protocol/table_spec.h"
 #include "submit/planning/job_settings.h"
 #include "submit/planning/plan_custom_job.h"
 #include "submit/planning/plan_network_job.h"
@@ -57,6 +58,26 @@ pb::TableSpec make_integer_table() {
   return table;
 }
 
+Status add_integer_dense_table(const pb::IntegerFormula& formula, pb::JobSpec& spec) {
+  constexpr uint32_t kWindowsPerClock = 3;
+  // Each unit of a run has its own blocks.
+  constexpr uint32_t kMaxRunRowCount = 16384;
+  if (spec.clock_count() > models::kMaxIntegerDenseUnitCount / spec.partition_count()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the job has {} x {} units; with --dense-rows, expected at most {}, whose "
+                      "sums are exact in float32",
+                      spec.partition_count(), spec.clock_count(),
+                      models::kMaxIntegerDenseUnitCount);
+  }
+  ASSIGN_OR_RETURN(*spec.add_tables(),
+                   protocol::parse_table_spec(fmt::format("dense:float32:{}:windowed-add",
+                                                          models::kIntegerDenseDimension)));
+  spec.set_window_unit_count(spec.partition_count() / kWindowsPerClock + 1);
+  spec.mutable_scheduling()->set_max_run_length(
+      std::min(spec.scheduling().max_run_length(), kMaxRunRowCount / formula.dense_row_count()));
+  return {};
+}
+
 Status plan_input(const JobOptions& options, const std::string& scratch_directory,
                   pb::Workload& workload, pb::JobSpec& spec) {
   const models::Model& model = models::get_model(workload.model().kind());
@@ -105,6 +126,8 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
     formula.set_key_count(options.key_count.value_or(kDefaultKeyCount));
     formula.set_keys_per_unit(options.keys_per_unit.value_or(kDefaultKeysPerUnit));
     plan_formula_runs(formula.keys_per_unit(), spec);
+    formula.set_dense_row_count(options.dense_row_count.value_or(0));
+    if (options.dense_row_count) RETURN_IF_ERROR(add_integer_dense_table(formula, spec));
   }
   spec.set_workload(workload.SerializeAsString());
   for (const auto& [name, value] : describe_job_settings(options, workload)) {

@@ -66,6 +66,7 @@ struct JobOptions {
   // integer without input.
   std::optional<uint64_t> key_count;
   std::optional<uint32_t> keys_per_unit;
+  std::optional<uint32_t> dense_row_count;
 
   // custom: one text for parse_table_spec for each table.
   std::vector<std::string> tables;
