@@ -103,6 +103,8 @@ protocol::Json convert_status_to_json(const pb::JobStatus& status) {
   // Scripts can rely on these objects before the first commit too.
   json["totals"] = protocol::convert_to_json(status.totals());
   json["counters"] = protocol::convert_to_json(status.counters());
+  if (status.counters().has_worker_usage())
+    json["counters"]["worker_usage"].erase("latency_counts");
   json["recent_usage"] = protocol::convert_to_json(status.recent_usage());
   json["time_fractions"] = convert_time_fractions_to_json(status.recent_usage());
   json["health"] = get_health(status);

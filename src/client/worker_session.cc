@@ -9,6 +9,7 @@
 #include "client/request_limit.h"
 #include "protocol/messaging.h"
 #include "protocol/training_clocks.h"
+#include "protocol/worker_usage.h"
 #include "rpc/timing.h"
 
 namespace spotps::client {
@@ -152,6 +153,7 @@ void WorkerSession::pull(protocol::AttemptId attempt_id, std::vector<ShardRead> 
   if (reads.empty()) return post_result(executor_, std::move(callback), PulledValues());
   Attempt& attempt = entry->second;
   if (attempt.pull_count++ == 0) set_phase(attempt, pb::ATTEMPT_PULLING);
+  if (!attempt.first_pull_time) attempt.first_pull_time = executor_.now();
   notify_event(attempt, AttemptEvent::kPullStarted);
   const bool is_retaining = is_worth_retaining(reads, options_.min_retained_slice_bytes) &&
                             !std::exchange(attempt.has_retaining_pull, true);
@@ -518,6 +520,9 @@ void WorkerSession::remove_attempt(protocol::AttemptId attempt_id, AttemptEvent 
       event == AttemptEvent::kRejected || (event == AttemptEvent::kReleased && attempt.is_revoked);
   input_.end_attempt(get_units(attempt.grant), attempt_id, /*keeps_run=*/has_lost_lease);
   if (event == AttemptEvent::kSaved) {
+    const protocol::Clock clock = attempt.grant.unit.clock;
+    if (attempt.first_pull_time && clock >= 0 && clock < protocol::get_training_clock_count(spec_))
+      protocol::add_latency(executor_.now() - *attempt.first_pull_time, unreported_usage_);
     has_logged_failure_ = false;
     if (std::exchange(has_logged_exclusion_, false)) {
       spdlog::info("worker {} is no longer excluded", options_.name);
@@ -608,6 +613,7 @@ void WorkerSession::send_report() {
   }
   if (callbacks_.take_usage && (last_report_time_ >= next_usage_time_ || is_stopped_)) {
     next_usage_time_ = last_report_time_ + rpc::kHeartbeatInterval;
+    *report.mutable_usage() = std::exchange(unreported_usage_, {});
     callbacks_.take_usage(*report.mutable_usage());
     channels_.take_usage(report);
   }

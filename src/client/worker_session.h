@@ -140,6 +140,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
     base::TimePoint phase_start_time;
     base::Duration compute_time{};  // Before the current phase.
     base::Duration pull_time{};     // See WorkerReport.Attempt.pulled_us.
+    std::optional<base::TimePoint> first_pull_time;
     std::optional<uint64_t> read_progress;
     bool has_retaining_pull = false;
     std::vector<RetainedRead> retained_reads;
@@ -207,6 +208,8 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   StageSizer stage_sizer_;
   uint64_t max_unannounced_stage_bytes_ = 0;
   pb::WorkerReport next_report_;  // Collects releases and failures.
+  // Only the latencies.
+  pb::WorkerUsage unreported_usage_;
   uint64_t report_sequence_ = 0;
   bool is_report_scheduled_ = false;
   base::TimePoint last_report_time_;

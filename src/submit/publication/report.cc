@@ -8,6 +8,7 @@
 #include "client/job_status.h"
 #include "data/input_files.h"
 #include "object_store/byte_source.h"
+#include "protocol/worker_usage.h"
 
 namespace spotps::submit {
 namespace {
@@ -91,6 +92,12 @@ protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata&
   const pb::WorkerUsage& usage = status.counters().worker_usage();
   report["worker_usage"] = protocol::convert_to_json(usage);
   report["cross_zone_bytes"] = usage.cross_zone_bytes();
+  report["worker_usage"].erase("latency_counts");
+  for (const int percent : {50, 99}) {
+    const std::optional<double> seconds = protocol::find_latency_seconds(usage, percent / 100.0);
+    report[fmt::format("pull_to_commit_p{}_seconds", percent)] =
+        seconds ? protocol::Json(*seconds) : protocol::Json();
+  }
   report["time_fractions"] = client::convert_time_fractions_to_json(usage);
   protocol::Json& servers = report["servers"] = protocol::Json::array();
   for (const pb::ServerStatus& server : status.servers()) {

@@ -134,6 +134,8 @@ def test_report_keeps_the_timeline_and_the_usage(start_train, tmp_path):
     curve = report["loss_curve"]
     assert curve[-1]["example_count"] == 20_000 and curve[-1]["loss"] < curve[0]["loss"]
     assert "training ended" in [event["description"] for event in report["events"]]
+    assert (0.19 < report["pull_to_commit_p50_seconds"] <= report["pull_to_commit_p99_seconds"]
+            < report["wall_seconds"])
     usage = report["worker_usage"]
     assert all(value > 0 for value in usage.values())
     assert usage["compute_seconds"] >= 0.2 * (report["unit_count"] - 1)
