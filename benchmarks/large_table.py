@@ -60,7 +60,7 @@ class ResourceMonitor:
             with contextlib.suppress(FileNotFoundError):  # The file was renamed.
                 size = path.stat().st_size
                 disk_bytes += size
-                if path.suffix == ".checkpoint":
+                if path.name.startswith("shard-"):
                     self.checkpoints.setdefault(path, (time.monotonic(), size))
         self.peak_disk_bytes = max(self.peak_disk_bytes, disk_bytes)
 

@@ -58,10 +58,9 @@ struct ServerOptions {
   std::function<uint64_t(bool trims_heap)> measure_free_memory = [](bool) { return INT64_MAX / 2; };
 
   // A replica is checkpointed when its checkpoint is this many batches or this much time behind, or
-  // when it retains 1 to 1.5 times max(checkpoint_wal_bytes, 2 x the size of the server's rows) of
-  // the WAL, or less on a small disk.
-  uint64_t checkpoint_batch_count = 50'000;
-  base::Duration checkpoint_interval = std::chrono::seconds(60);
+  // when it retains enough of the WAL: see compute_wal_limits.
+  uint64_t checkpoint_batch_count = 100'000;
+  base::Duration checkpoint_interval = std::chrono::minutes(10);
   uint64_t checkpoint_wal_bytes = uint64_t{512} << 20;
 
   uint64_t wal_segment_bytes = uint64_t{32} << 20;

@@ -160,6 +160,7 @@ void ShardRows::modify_rows(uint32_t table, std::span<const uint64_t> hashes,
   Table& target = get_or_create_table(table);
   target.modify_rows(hashes, [&](const RowBatch& batch) {
     for (TableSnapshot* snapshot : target.snapshots) snapshot->preserve_rows(batch);
+    target.changes.add_hashes(batch.hashes);
     modify_batch(batch);
   });
   if (schema_.find_window_optimizer(table) == nullptr) return;
@@ -341,15 +342,31 @@ uint64_t ShardRows::get_memory_bytes() const {
   return bytes;
 }
 
-ShardSnapshot::ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes, RowFormat format)
+void ShardRows::restart_change_tracking() {
+  for (auto& [index, table] : tables_) table.changes = ChangeFilter(table.get_row_count());
+}
+
+uint64_t ShardRows::estimate_changed_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [index, table] : tables_) {
+    bytes += table.changes.estimate_row_count(table.get_row_count()) * table.get_packed_row_bytes();
+  }
+  return bytes;
+}
+
+ShardSnapshot::ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes, RowFormat format,
+                             ScanPurpose purpose)
     : rows_(std::move(rows)),
       chunk_bytes_(chunk_bytes),
       format_(format),
       row_counts_(rows_->get_row_counts()) {
   for (auto& [index, table] : rows_->tables_) {
+    ChangeFilter filter;
+    if (purpose == ScanPurpose::kDelta) std::swap(filter, table.changes);
     table.snapshots.push_back(
-        &unfinished_tables_.emplace_back(index, table, *rows_->pool_).snapshot);
+        &unfinished_tables_.emplace_back(index, table, *rows_->pool_, std::move(filter)).snapshot);
   }
+  if (purpose != ScanPurpose::kCopy) rows_->restart_change_tracking();
   drop_finished_tables();
 }
 

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "table/change_filter.h"
 #include "table/row_table.h"
 #include "table/table_schema.h"
 #include "table/table_snapshot.h"
@@ -16,6 +17,13 @@ namespace spotps::table {
 
 // The format of packed rows. The two differ only for a table with narrow rows.
 enum class RowFormat { kLayout, kServer };
+
+// The scans for checkpoints restart the tracking of changes.
+enum class ScanPurpose {
+  kCopy,
+  kBase,
+  kDelta,  // Omits most rows that have not changed since the tracking was last restarted.
+};
 
 // One shard's rows in all tables of the job. Not thread-safe.
 class ShardRows {
@@ -62,6 +70,11 @@ class ShardRows {
   uint64_t get_packed_bytes() const;  // In RowFormat::kServer.
   uint64_t get_memory_bytes() const;
 
+  // Until the first call, all rows count as changed.
+  void restart_change_tracking();
+  // Returns about the part of get_packed_bytes that a scan for a delta would read.
+  uint64_t estimate_changed_bytes() const;
+
  private:
   friend class ShardSnapshot;
 
@@ -69,6 +82,7 @@ class ShardRows {
     using RowTable::RowTable;
 
     std::vector<TableSnapshot*> snapshots;
+    ChangeFilter changes;
     // The hash of every row that may have a gradient in the open window.
     absl::btree_set<uint64_t> window_hashes;
     // The replies to quantized reads since the values last changed, by hash and bit count.
@@ -99,13 +113,13 @@ class ShardSnapshot {
  public:
   struct Chunk {
     uint32_t table = 0;
-    base::Buffer packed_rows;  // Empty only in the single chunk of an empty shard.
+    base::Buffer packed_rows;  // Empty only in a delta, or in the only chunk of an empty shard.
     bool is_last = false;
     size_t packed_row_bytes = 0;
   };
 
   ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes,
-                RowFormat format = RowFormat::kLayout);
+                RowFormat format = RowFormat::kLayout, ScanPurpose purpose = ScanPurpose::kCopy);
   ShardSnapshot(const ShardSnapshot&) = delete;
   ShardSnapshot& operator=(const ShardSnapshot&) = delete;
   ~ShardSnapshot();
@@ -124,8 +138,8 @@ class ShardSnapshot {
     uint32_t table = 0;
     TableSnapshot snapshot;
 
-    UnfinishedTable(uint32_t table, const RowTable& rows, MemoryPool& pool)
-        : table(table), snapshot(rows, pool) {}
+    UnfinishedTable(uint32_t table, const RowTable& rows, MemoryPool& pool, ChangeFilter filter)
+        : table(table), snapshot(rows, pool, std::move(filter)) {}
   };
 
   void drop_next_table();

@@ -9,8 +9,9 @@
 
 namespace spotps::table {
 
-TableSnapshot::TableSnapshot(const RowTable& table, MemoryPool& pool)
+TableSnapshot::TableSnapshot(const RowTable& table, MemoryPool& pool, ChangeFilter filter)
     : table_(table),
+      filter_(std::move(filter)),
       unread_row_count_(table.get_row_count()),
       saved_rows_(pool, table.get_row_bytes() + sizeof(uint32_t), /*salt=*/0) {}
 
@@ -40,12 +41,17 @@ base::Buffer TableSnapshot::read_chunk(size_t max_bytes) {
     packed_rows = restore_rows(packed_rows, last_hash);
     next_hash_ = last_hash + 1;
   }
-  for (size_t offset = 0; offset < packed_rows.size(); offset += stride) {
-    const uint64_t key = protocol::restore_key(load_unaligned<uint64_t>(&packed_rows[offset]));
-    std::memcpy(&packed_rows[offset], &key, sizeof(key));
-  }
   unread_row_count_ -= packed_rows.size() / stride;
-  return chunk.slice(0, packed_rows.size());
+  size_t kept_bytes = 0;
+  for (size_t offset = 0; offset < packed_rows.size(); offset += stride) {
+    const auto hash = load_unaligned<uint64_t>(&packed_rows[offset]);
+    if (!filter_.contains_hash(hash)) continue;
+    if (kept_bytes != offset) std::memcpy(&packed_rows[kept_bytes], &packed_rows[offset], stride);
+    const uint64_t key = protocol::restore_key(hash);
+    std::memcpy(&packed_rows[kept_bytes], &key, sizeof(key));
+    kept_bytes += stride;
+  }
+  return chunk.slice(0, kept_bytes);
 }
 
 std::span<std::byte> TableSnapshot::restore_rows(std::span<std::byte> packed_rows,

@@ -11,7 +11,8 @@ add_test(NAME simulation_seeds_with_input COMMAND simulate --seed 1001 --count 5
 add_test(NAME simulation_seeds_with_identity_faults COMMAND simulate --seed 2001 --count 500)
 add_test(NAME simulation_seeds_with_zones COMMAND simulate --seed 4001 --count 500)
 
-add_executable(failure_cases_test assignments_test.cc failure_cases_test.cc store_rollback_test.cc)
+add_executable(failure_cases_test assignments_test.cc checkpoint_crash_test.cc failure_cases_test.cc
+               store_rollback_test.cc)
 target_link_libraries(failure_cases_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 spotps_add_test(failure_cases_test 8)
 

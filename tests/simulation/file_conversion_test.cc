@@ -126,7 +126,7 @@ class FileConversionTest : public testing::Test {
     const table::TableSchema schema(log_.get_state().get_spec());
     for (const protocol::ShardId shard : kShards) {
       table::ShardRows rows(schema, pool_, /*salt=*/0);
-      ASSERT_EQ(checkpoints.load_checkpoint(shard, rows)->index, last_commit_index_);
+      ASSERT_EQ(checkpoints.load_checkpoint(shard, rows)->position.index, last_commit_index_);
       const Words expected_row = {kKey, get_sum(last_commit_index_)};
       ASSERT_TRUE(std::ranges::equal(rows.copy_packed_rows(0, {&kKey, 1}),
                                      std::as_bytes(std::span(expected_row))));

@@ -97,6 +97,7 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
       !is_workers_only && simulator.draw_boolean(0.4) ? simulator.draw_integer(2, 4) : 1;
   ClusterShape shape = draw_shape(simulator, is_workers_only, job_count);
   shape.has_window_table = seed % 2 == 1;
+  shape.has_narrow_weights = seed % 3 == 0;
   shape.window_unit_count = seed % 4 == 3 ? 3 : 0;
   shape.validation_clock_count = seed % 4 == 1 ? 1 : 0;
   // Every second thousand seeds have input.

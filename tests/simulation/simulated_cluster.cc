@@ -40,6 +40,7 @@ pb::JobSpec make_job_spec(const ClusterShape& shape, uint64_t seed) {
   spec.set_replica_count(shape.replica_count);
   *spec.add_tables() = *protocol::parse_table_spec("markers:int64:2:add");
   *spec.add_tables() = *protocol::parse_table_spec("weights:float32:1:damped-adagrad");
+  spec.mutable_tables(kWeightTable)->set_bfloat16_storage(shape.has_narrow_weights);
   *spec.add_tables() = *protocol::parse_table_spec("sums:int64:1:add");
   if (shape.has_window_table) {
     spec.set_window_unit_count(shape.window_unit_count);

@@ -24,6 +24,7 @@ struct ClusterShape {
   // If set, workers prepare their runs. 0 lists no splits.
   std::optional<uint32_t> split_length;
   bool has_window_table = false;
+  bool has_narrow_weights = false;
   uint32_t window_unit_count = 0;
   protocol::Clock validation_clock_count = 0;
   base::Duration compute_time = 100ms;

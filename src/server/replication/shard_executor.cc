@@ -131,7 +131,8 @@ void ShardExecutor::schedule_queued_tasks() {
 }
 
 ShardExecutor::Sizes ShardExecutor::measure_sizes() const {
-  return {rows_->count_rows(), rows_->get_memory_bytes(), rows_->get_packed_bytes()};
+  return {rows_->count_rows(), rows_->get_memory_bytes(), rows_->get_packed_bytes(),
+          rows_->estimate_changed_bytes()};
 }
 
 ShardExecutor::Sizes ShardExecutor::get_sizes() const {
@@ -140,13 +141,15 @@ ShardExecutor::Sizes ShardExecutor::get_sizes() const {
 }
 
 ShardScan::ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> executor,
-                     table::RowFormat format)
+                     table::RowFormat format, table::ScanPurpose purpose)
     : context_(context),
       executor_(std::move(executor)),
       snapshot_(std::make_shared<std::optional<table::ShardSnapshot>>()) {
-  auto take_snapshot = [snapshot = snapshot_, rows = executor_->rows_, format,
-                        chunk_bytes = context.get_options().snapshot_chunk_bytes](
-                           table::ShardRows&) { snapshot->emplace(rows, chunk_bytes, format); };
+  auto take_snapshot = [snapshot = snapshot_, rows = executor_->rows_, format, purpose,
+                        chunk_bytes =
+                            context.get_options().snapshot_chunk_bytes](table::ShardRows&) {
+    snapshot->emplace(rows, chunk_bytes, format, purpose);
+  };
   executor_->queue_task(std::move(take_snapshot));
 }
 

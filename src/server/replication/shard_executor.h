@@ -36,6 +36,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
     uint64_t row_count = 0;
     uint64_t memory_bytes = 0;
     uint64_t packed_bytes = 0;
+    uint64_t changed_bytes = 0;  // See ShardRows::estimate_changed_bytes.
   };
 
   ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner);
@@ -101,7 +102,8 @@ class ShardScan {
   using ChunkProcessor = absl::AnyInvocable<void(const table::ShardSnapshot&, const Chunk&)>;
 
   ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> executor,
-            table::RowFormat format = table::RowFormat::kLayout);
+            table::RowFormat format = table::RowFormat::kLayout,
+            table::ScanPurpose purpose = table::ScanPurpose::kCopy);
   ShardScan(const ShardScan&) = delete;
   ShardScan& operator=(const ShardScan&) = delete;
   ~ShardScan();

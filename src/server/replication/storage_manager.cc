@@ -20,10 +20,9 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
       on_log_conflict_(std::move(on_log_conflict)),
       on_measured_(std::move(on_measured)),
       wal_(context, job_directory, replicas.get_log().get_state().get_spec().job_id()),
-      checkpoints_(context.get_file_system(), job_directory,
-                   replicas.get_log().get_state().get_spec().job_id()),
-      start_time_(context.now()),
-      sufficient_memory_time_(start_time_) {}
+      checkpoints_(context, replicas, disk_budget_, job_directory,
+                   std::bind_front(&StorageManager::verify_position, this),
+                   [this] { start_operations(); }) {}
 
 void StorageManager::start_recovery() {
   // The buffers of the recovery would fragment the heap between the rows.
@@ -48,29 +47,23 @@ void StorageManager::start_recovery() {
 
 void StorageManager::open_files() {
   wal_.open([this] { start_operations(); });
-  const auto shards = std::make_shared<std::vector<protocol::ShardId>>();
-  context_.run_in_background(
-      [this, shards]() -> Status {
-        ASSIGN_OR_RETURN(*shards, checkpoints_.open_directory());
-        return {};
-      },
-      [this, shards] {
-        stored_shards_.insert(shards->begin(), shards->end());
-        unloaded_shards_ = stored_shards_;
-        has_found_foreign_files_ = !std::ranges::all_of(
-            *shards, [&](protocol::ShardId shard) { return is_recovering(shard); });
-        are_checkpoints_listed_ = true;
-        measure_capacity();
-        start_operations();
-      });
+  checkpoints_.open([this] {
+    has_found_foreign_files_ =
+        !std::ranges::all_of(checkpoints_.get_stored_shards(),
+                             [&](protocol::ShardId shard) { return is_recovering(shard); });
+    measure_capacity();
+    start_operations();
+  });
 }
 
 void StorageManager::advance_recovery() {
   bool is_loading = false;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     if (!replica->is_recovering()) continue;
-    if (unloaded_shards_.contains(shard) && can_start_operation()) load_checkpoint(replica);
-    is_loading |= unloaded_shards_.contains(shard) || busy_shards_.contains(shard);
+    if (checkpoints_.is_unloaded(shard) && checkpoints_.can_start_operation())
+      checkpoints_.load_checkpoint(replica);
+    is_loading |=
+        checkpoints_.is_unloaded(shard) || (!is_replaying_ && checkpoints_.is_busy(shard));
   }
   if (is_loading) return;
   is_replaying_ = true;
@@ -85,7 +78,7 @@ void StorageManager::advance_recovery() {
     if (wal_.is_recovered()) replica->finish_recovery();
   }
   if (has_recovering_replica) {
-    replicas_.set_recovered_index(wal_.get_recovered_index());
+    replicas_.set_recovered_index(wal_.get_replay().get_recovered_index());
     replicas_.apply_batches();
     replicas_.start_sweeps();
   }
@@ -93,9 +86,11 @@ void StorageManager::advance_recovery() {
   continue_replay();
 }
 
-// Checkpoints are due once they release their own size. That threshold grows with each round, so
-// an uninterrupted replay has few. As in a running job, twice the threshold stops the intake.
+// The threshold grows with each round, so a long replay has few. A replay that may be
+// interrupted again waits for each round, so that all its checkpoints are at one log index.
 bool StorageManager::save_replay_progress() {
+  if (!is_saving_replay_ && !wal_.get_replay().is_repeated() && !limits_.is_limited_by_capacity)
+    return false;
   SegmentSet segments;
   uint64_t row_bytes = 0;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
@@ -106,16 +101,17 @@ bool StorageManager::save_replay_progress() {
   replicas_.get_staged_updates().collect_segments(staged_segments);
   for (const SegmentNumber segment : staged_segments) segments.erase(segment);
   const uint64_t replayed_bytes = wal_.count_closed_bytes(segments);
-  const uint64_t due_bytes = std::max(min_replay_bytes_, row_bytes);
+  const uint64_t due_bytes =
+      (replay_round_count_ + 1) * std::max(context_.get_options().wal_segment_bytes, row_bytes) / 8;
   if (!is_saving_replay_) {
     if (replayed_bytes < due_bytes) return false;
     for (const auto& [shard, replica] : replicas_.get_replicas()) replay_due_shards_.insert(shard);
   }
   start_due_checkpoints();
-  is_saving_replay_ = !checkpoint_writes_.empty();
-  if (is_saving_replay_) return replayed_bytes >= 2 * due_bytes;
+  is_saving_replay_ = checkpoints_.get_write_count() > 0;
+  if (is_saving_replay_) return wal_.get_replay().is_repeated();
   replay_due_shards_.clear();
-  min_replay_bytes_ = 4 * due_bytes;
+  ++replay_round_count_;
   release_wal_segments();
   return false;
 }
@@ -123,8 +119,8 @@ bool StorageManager::save_replay_progress() {
 void StorageManager::continue_replay() {
   if (!is_replaying_ || wal_.is_recovered() || replicas_.has_sweep_backlog()) return;
   if (is_replay_waiting_) return;
-  wal_.recover_chunk(std::bind_front(&StorageManager::recover_entry, this),
-                     [this] { start_operations(); });
+  wal_.get_replay().read_chunk(std::bind_front(&StorageManager::recover_entry, this),
+                               [this] { start_operations(); });
 }
 
 bool StorageManager::is_recovering(protocol::ShardId shard) const {
@@ -137,8 +133,9 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
   replicas_.record_verified_index(entry.position.index);
   Result<std::vector<protocol::Slice>> slices = protocol::decode_slices(entry.payload);
   if (!slices.ok()) {
-    context_.stop_with_error(make_error(ErrorCode::kDataLoss, "WAL segment {} in {}: {}", segment,
-                                        job_directory_, slices.status().message()));
+    context_.stop_with_error(make_error(ErrorCode::kDataLoss, "attempt {} in the WAL in {}: {}",
+                                        entry.attempt_id, job_directory_,
+                                        slices.status().message()));
     return;
   }
   for (const protocol::Slice& slice : *slices) {
@@ -178,7 +175,7 @@ bool StorageManager::has_verified_replicas(protocol::ShardId shard) const {
 
 bool StorageManager::has_foreign_files() const {
   return !is_recovered() || !foreign_segments_.empty() ||
-         !std::ranges::all_of(stored_shards_, [&](protocol::ShardId shard) {
+         !std::ranges::all_of(checkpoints_.get_stored_shards(), [&](protocol::ShardId shard) {
            return replicas_.find_replica(shard) != nullptr;
          });
 }
@@ -197,11 +194,9 @@ uint64_t StorageManager::compute_staging_budget(uint64_t staged_bytes) const {
 
 void StorageManager::fill_report(pb::ServerReport& report) const {
   // Checkpoints wait for the measurement of the disk too.
-  base::Duration checkpoint_stall =
-      context_.now() - measurement_start_time_.value_or(context_.now());
-  for (const auto& [shard, write] : checkpoint_writes_) {
-    checkpoint_stall = std::max(checkpoint_stall, context_.now() - write.progress_time);
-  }
+  const base::Duration checkpoint_stall =
+      std::max(checkpoints_.get_stall_duration(),
+               context_.now() - measurement_start_time_.value_or(context_.now()));
   report.set_checkpoint_stall_ms(checkpoint_stall / std::chrono::milliseconds(1));
   const MemoryBudget& memory = replicas_.get_memory();
   if (!free_disk_bytes_ || !memory.has_measurement()) return;
@@ -254,7 +249,7 @@ void StorageManager::report_full_disk(pb::ServerReport& report) const {
 }
 
 void StorageManager::measure_capacity() {
-  if (!are_checkpoints_listed_ || measurement_start_time_) return;
+  if (!checkpoints_.is_open() || measurement_start_time_) return;
   measurement_start_time_ = context_.now();
   disk_budget_.start_measurement();
   const auto space = std::make_shared<base::DiskSpace>();
@@ -276,15 +271,6 @@ void StorageManager::measure_capacity() {
       });
 }
 
-// The first record and each table's last chunk take a page more.
-uint64_t StorageManager::estimate_file_bytes(const Replica& replica) const {
-  const ShardExecutor::Sizes sizes = replica.get_executor()->get_sizes();
-  const uint64_t table_count =
-      std::min<uint64_t>(sizes.row_count, replicas_.get_schema()->get_table_count());
-  return add_chunk_padding(sizes.packed_bytes, context_.get_options().snapshot_chunk_bytes) +
-         (table_count + 2) * base::kPageBytes;
-}
-
 void StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
   StorageSizes sizes{.undecided_wal_bytes = undecided_wal_bytes, .capacity_bytes = capacity_bytes_};
   sizes.other_server_bytes =
@@ -294,17 +280,28 @@ void StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
       admission_.get_reserved_disk_bytes() + (is_recovered() ? 0 : file_bytes_);
   std::map<protocol::ShardId, uint64_t> file_sizes;
   row_bytes_ = 0;
+  // The replica with the oldest checkpoint shows what each will have changed by its turn.
+  double cost_fraction = 0;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     const uint64_t packed_bytes = replica->get_executor()->get_sizes().packed_bytes;
     const uint64_t shard_bytes = std::max(packed_bytes, replica->get_incoming_bytes());
-    file_sizes[shard] = std::max(shard_bytes, estimate_file_bytes(*replica));
+    file_sizes[shard] = std::max(shard_bytes, checkpoints_.estimate_base_bytes(*replica));
     row_bytes_ += packed_bytes;
     sizes.row_bytes += shard_bytes;
     sizes.max_shard_bytes = std::max(sizes.max_shard_bytes, shard_bytes);
+    sizes.garbage_bytes += checkpoints_.count_garbage_bytes(*replica);
+    cost_fraction = std::max(cost_fraction,
+                             static_cast<double>(checkpoints_.estimate_checkpoint_cost(*replica)) /
+                                 static_cast<double>(packed_bytes + 1));
   }
+  sizes.checkpoint_cost_bytes =
+      static_cast<uint64_t>(cost_fraction * static_cast<double>(row_bytes_));
   disk_budget_.set_shard_sizes(std::move(file_sizes), growth_bytes);
   limits_ = compute_wal_limits(context_.get_options(), sizes);
-  if (limits_.is_limited_by_capacity && !std::exchange(has_logged_low_capacity_, true)) {
+  const bool is_capacity_low =
+      limits_.max_applied_bytes + sizes.garbage_bytes <
+      std::max(context_.get_options().checkpoint_wal_bytes, sizes.row_bytes / 4 * 3);
+  if (is_capacity_low && !std::exchange(has_logged_low_capacity_, true)) {
     spdlog::warn(
         "{} has only {} MiB of disk space for {} MiB of rows; checkpoints will be more frequent, "
         "which can slow the job",
@@ -331,23 +328,22 @@ void StorageManager::release_wal_segments() {
   const uint64_t retained_bytes = wal_.count_closed_bytes(segments);
 
   update_wal_limits(retained_bytes - committed_bytes);
-  select_wal_due_shards(applied_bytes, limits_.checkpoint_bytes);
+  select_wal_due_shards(applied_bytes);
   is_overloaded_ =
       applied_bytes > limits_.max_applied_bytes || committed_bytes > limits_.max_committed_bytes;
   // The disk budget counts spare files as used space.
-  const bool needs_space = is_stage_waiting_for_disk() || disk_budget_.is_exhausted();
   wal_.limit_spare_bytes(
-      needs_space ? 0 : base::subtract_saturating(limits_.max_applied_bytes, retained_bytes));
+      needs_space() ? 0 : base::subtract_saturating(limits_.max_applied_bytes, retained_bytes));
   wal_.set_segment_bytes(limits_.segment_bytes);
   wal_.release_segments(segments);
 }
 
-void StorageManager::select_wal_due_shards(uint64_t applied_bytes, uint64_t checkpoint_bytes) {
+void StorageManager::select_wal_due_shards(uint64_t applied_bytes) {
   wal_due_shards_.clear();
-  if (applied_bytes <= checkpoint_bytes) return;
+  if (applied_bytes <= limits_.checkpoint_bytes) return;
   std::vector<std::pair<uint64_t, protocol::ShardId>> candidates;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    if (busy_shards_.contains(shard)) continue;
+    if (checkpoints_.is_busy(shard)) continue;
     SegmentSet segments;
     replica->collect_applied_segments(segments);
     candidates.emplace_back(wal_.count_closed_bytes(segments), shard);
@@ -357,25 +353,20 @@ void StorageManager::select_wal_due_shards(uint64_t applied_bytes, uint64_t chec
   retained_bytes.reserve(candidates.size());
   for (const auto& [bytes, shard] : candidates) retained_bytes.push_back(bytes);
   // Replicas can retain different segments, and overload depends on all of them.
-  if (busy_shards_.empty()) retained_bytes.front() = applied_bytes;
-  const size_t due_count =
-      count_due_checkpoints(retained_bytes, replicas_.get_replicas().size(), checkpoint_bytes);
+  if (checkpoints_.is_idle()) retained_bytes.front() = applied_bytes;
+  const size_t due_count = count_due_checkpoints(retained_bytes, replicas_.get_replicas().size(),
+                                                 limits_.checkpoint_bytes, limits_.cycle_bytes);
   for (size_t index = 0; index < due_count; ++index)
     wal_due_shards_.insert(candidates[index].second);
 }
 
-bool StorageManager::can_start_operation() const {
-  return busy_shards_.size() < context_.get_options().max_checkpoint_count;
-}
-
 void StorageManager::start_operations() {
-  if (!are_checkpoints_listed_ || context_.is_stopped()) return;
+  if (!checkpoints_.is_open() || context_.is_stopped()) return;
   advance_recovery();
-  for (const protocol::ShardId shard : stored_shards_) {
-    if (replicas_.find_replica(shard)) continue;
-    if (can_start_operation() && !busy_shards_.contains(shard) && has_verified_replicas(shard)) {
-      remove_checkpoint(shard);
-    }
+  for (const protocol::ShardId shard : checkpoints_.get_stored_shards()) {
+    if (replicas_.find_replica(shard) || checkpoints_.is_busy(shard)) continue;
+    if (checkpoints_.can_start_operation() && has_verified_replicas(shard))
+      checkpoints_.remove_checkpoint(shard);
   }
   start_due_checkpoints();
 }
@@ -383,23 +374,33 @@ void StorageManager::start_operations() {
 void StorageManager::start_due_checkpoints() {
   std::vector<std::shared_ptr<Replica>> due_replicas;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    if (!busy_shards_.contains(shard) && is_checkpoint_due(*replica))
+    if (!checkpoints_.is_busy(shard) && is_checkpoint_due(*replica))
       due_replicas.push_back(replica);
   }
   std::ranges::stable_sort(due_replicas, {}, &Replica::get_checkpoint_index);
-  for (std::shared_ptr<Replica>& replica : due_replicas) {
-    if (!can_start_operation() || checkpoint_writes_.size() >= limits_.max_checkpoint_count) return;
-    if (disk_budget_.try_start_checkpoint(replica->get_shard(), estimate_file_bytes(*replica)))
-      start_checkpoint(std::move(replica));
+  const double max_garbage_fraction = needs_space() ? 0 : limits_.max_garbage_fraction;
+  for (const std::shared_ptr<Replica>& replica : due_replicas) {
+    if (!checkpoints_.can_start_operation() ||
+        checkpoints_.get_write_count() >= limits_.max_checkpoint_count) {
+      return;
+    }
+    if (!checkpoints_.try_start_checkpoint(replica, max_garbage_fraction,
+                                           /*keeps_spare=*/!limits_.is_limited_by_capacity)) {
+      continue;
+    }
+    wal_due_shards_.erase(replica->get_shard());
+    replay_due_shards_.erase(replica->get_shard());
   }
 }
 
 bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   const uint64_t batch_count = replica.get_applied_index() - replica.get_checkpoint_index();
-  if (batch_count == 0) return false;
+  const bool frees_space = needs_space() && disk_budget_.get_delta_bytes(replica.get_shard()) > 0;
+  if (batch_count == 0 && !frees_space) return false;
   if (replica.is_recovering()) return replay_due_shards_.contains(replica.get_shard());
   if (replica.get_applied_index() < replica.get_min_checkpoint_index()) return false;
   if (replica.is_awaiting_sync() && !replica.has_durable_join()) return true;
+  if (frees_space) return true;
   // After the seal nothing grows, and the export needs the disk.
   if (replicas_.get_log().get_state().get_phase() != pb::PHASE_RUNNING) return false;
   if (is_stage_waiting_for_disk()) {
@@ -408,32 +409,9 @@ bool StorageManager::is_checkpoint_due(const Replica& replica) const {
     if (!segments.empty()) return true;
   }
   const ServerOptions& options = context_.get_options();
-  const auto last_time = checkpoint_times_.find(replica.get_shard());
-  const base::Duration age =
-      context_.now() - (last_time == checkpoint_times_.end() ? start_time_ : last_time->second);
-  return batch_count >= options.checkpoint_batch_count || age >= options.checkpoint_interval ||
+  return batch_count >= options.checkpoint_batch_count ||
+         checkpoints_.get_age(replica.get_shard()) >= options.checkpoint_interval ||
          wal_due_shards_.contains(replica.get_shard());
-}
-
-void StorageManager::load_checkpoint(const std::shared_ptr<Replica>& replica) {
-  const protocol::ShardId shard = replica->get_shard();
-  busy_shards_.insert(shard);
-  unloaded_shards_.erase(shard);
-  const auto rows = replicas_.make_empty_rows();
-  const auto position = std::make_shared<protocol::LogPosition>();
-  context_.run_in_background(
-      [this, shard, rows, position]() -> Status {
-        ASSIGN_OR_RETURN(*position, checkpoints_.load_checkpoint(shard, *rows));
-        return {};
-      },
-      [this, shard, replica, rows, position] {
-        if (!verify_position(*position)) return;
-        replica->record_checkpoint(position->index);
-        replicas_.install_rows(*replica, rows, *position);
-        disk_budget_.record_checkpoint_file(shard, estimate_file_bytes(*replica),
-                                            /*keeps_spare=*/false);
-        finish_operation(shard);
-      });
 }
 
 bool StorageManager::verify_position(protocol::LogPosition position) {
@@ -445,74 +423,6 @@ bool StorageManager::verify_position(protocol::LogPosition position) {
                               context_.get_options().name, job_directory_, position.index,
                               position.hash));
   return false;
-}
-
-void StorageManager::start_checkpoint(std::shared_ptr<Replica> replica) {
-  const protocol::ShardId shard = replica->get_shard();
-  busy_shards_.insert(shard);
-  stored_shards_.insert(shard);
-  wal_due_shards_.erase(shard);
-  replay_due_shards_.erase(shard);
-  checkpoint_times_[shard] = context_.now();
-  CheckpointWrite& write = checkpoint_writes_[shard];
-  write.progress_time = context_.now();
-  write.position = replica->get_applied_position();
-  write.scan =
-      std::make_unique<ShardScan>(context_, replica->get_executor(), table::RowFormat::kServer);
-  write.replica = std::move(replica);
-  if (!idle_writers_.empty()) {
-    write.writer = std::move(idle_writers_.back());
-    idle_writers_.pop_back();
-  }
-  context_.run_in_background(
-      [this, shard, &write] {
-        return checkpoints_.start_checkpoint(shard, write.position, write.writer);
-      },
-      [this, &write] { read_next_chunk(write); });
-}
-
-void StorageManager::read_next_chunk(CheckpointWrite& write) {
-  if (!replicas_.contains_replica(*write.replica)) {
-    finish_operation(write.replica->get_shard());
-    return;
-  }
-  write.progress_time = context_.now();
-  write.scan->read_chunk(
-      [this, &write](const ShardScan::Chunk& chunk) { write_chunk(write, chunk); });
-}
-
-void StorageManager::write_chunk(CheckpointWrite& write, const ShardScan::Chunk& chunk) {
-  const protocol::ShardId shard = write.replica->get_shard();
-  const bool keeps_spare = !limits_.is_limited_by_capacity;
-  context_.run_in_background(
-      [this, shard, &write, chunk, keeps_spare] {
-        return checkpoints_.write_chunk(shard, chunk, write.writer, keeps_spare);
-      },
-      [this, shard, &write, is_last = chunk.is_last, keeps_spare] {
-        disk_budget_.record_checkpoint_progress(shard, write.writer.get_offset());
-        if (!is_last) return read_next_chunk(write);
-        write.replica->record_checkpoint(write.position.index);
-        disk_budget_.record_checkpoint_file(shard, write.writer.get_offset(), keeps_spare);
-        idle_writers_.push_back(std::move(write.writer));
-        finish_operation(shard);
-      });
-}
-
-void StorageManager::remove_checkpoint(protocol::ShardId shard) {
-  busy_shards_.insert(shard);
-  context_.run_in_background([this, shard] { return checkpoints_.remove_checkpoint(shard); },
-                             [this, shard] {
-                               stored_shards_.erase(shard);
-                               disk_budget_.remove_checkpoint_file(shard);
-                               finish_operation(shard);
-                             });
-}
-
-void StorageManager::finish_operation(protocol::ShardId shard) {
-  checkpoint_writes_.erase(shard);
-  disk_budget_.finish_checkpoint(shard);
-  busy_shards_.erase(shard);
-  start_operations();
 }
 
 }  // namespace spotps::server

@@ -1,20 +1,19 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 
+#include "server/replication/checkpoint_manager.h"
 #include "server/replication/replica_set.h"
 #include "server/replication/stage_admission.h"
 #include "server/replication/wal_limits.h"
-#include "server/storage/checkpoint_directory.h"
 #include "server/storage/write_ahead_log.h"
 
 namespace spotps::server {
 
-// Keeps the job's files in step with the replicas: recovers them at the start, writes checkpoints,
-// releases WAL segments, and removes the files of shards that have verified replicas on other
-// servers.
+// Keeps the job's files in step with the replicas: recovers them at the start, schedules
+// checkpoints, releases WAL segments, and removes the files of shards that have verified replicas
+// on other servers.
 class StorageManager {
  public:
   // on_log_conflict is called, and must stop the node, if a file stems from another log.
@@ -25,8 +24,8 @@ class StorageManager {
   WriteAheadLog& get_wal() { return wal_; }
   StageAdmission& get_admission() { return admission_; }
 
-  // Loads the checkpoints, and then applies the WAL as it reads it. Checkpoints on the way save its
-  // progress.
+  // Loads the checkpoints, and then applies the WAL as it reads it. If the previous replay was
+  // interrupted or the disk is small, checkpoints on the way save its progress.
   void start_recovery();
   // Call it whenever the replicas' sweep backlog may have ended.
   void continue_replay();
@@ -54,14 +53,6 @@ class StorageManager {
   void fill_report(pb::ServerReport& report) const;
 
  private:
-  struct CheckpointWrite {
-    std::shared_ptr<Replica> replica;
-    protocol::LogPosition position;
-    std::unique_ptr<ShardScan> scan;
-    RecordWriter writer;
-    base::TimePoint progress_time;
-  };
-
   void open_files();
   void advance_recovery();
   // Returns whether the replay must wait for checkpoints.
@@ -76,23 +67,16 @@ class StorageManager {
   bool is_memory_exhausted() const;
   bool has_lasting_memory_shortage() const;
   bool is_stage_waiting_for_disk() const;
+  bool needs_space() const { return is_stage_waiting_for_disk() || disk_budget_.is_exhausted(); }
   void report_full_disk(pb::ServerReport& report) const;
   void measure_capacity();
   void update_wal_limits(uint64_t undecided_wal_bytes);
   void release_wal_segments();
-  void select_wal_due_shards(uint64_t applied_bytes, uint64_t checkpoint_bytes);
-  bool can_start_operation() const;
+  void select_wal_due_shards(uint64_t applied_bytes);
   void start_operations();
   void start_due_checkpoints();
-  uint64_t estimate_file_bytes(const Replica& replica) const;
   bool is_checkpoint_due(const Replica& replica) const;
-  void load_checkpoint(const std::shared_ptr<Replica>& replica);
   bool verify_position(protocol::LogPosition position);
-  void start_checkpoint(std::shared_ptr<Replica> replica);
-  void read_next_chunk(CheckpointWrite& write);
-  void write_chunk(CheckpointWrite& write, const ShardScan::Chunk& chunk);
-  void remove_checkpoint(protocol::ShardId shard);
-  void finish_operation(protocol::ShardId shard);
 
   NodeContext& context_;
   ReplicaSet& replicas_;
@@ -104,30 +88,22 @@ class StorageManager {
   DiskBudget disk_budget_{context_.get_options().disk_margin_bytes};
   StageAdmission admission_{context_, replicas_.get_memory(), disk_budget_};
   WriteAheadLog wal_;
-  CheckpointDirectory checkpoints_;
+  CheckpointManager checkpoints_;
 
   bool is_replaying_ = false;  // Set once all checkpoints are loaded.
   bool retains_heap_ = false;
-  // The replayed WAL that is worth checkpoints, and the replicas that have yet to start theirs.
-  uint64_t min_replay_bytes_ = context_.get_options().wal_segment_bytes / 2;
+  // The replay's finished rounds of checkpoints, and the replicas that have yet to start theirs.
+  uint64_t replay_round_count_ = 0;
   std::set<protocol::ShardId> replay_due_shards_;
   bool is_saving_replay_ = false;
   bool is_replay_waiting_ = false;  // For those checkpoints.
-  bool are_checkpoints_listed_ = false;
-  std::set<protocol::ShardId> unloaded_shards_;  // Their checkpoints are still to be read.
-  std::set<protocol::ShardId> busy_shards_;      // Each has one operation on its files in progress.
-  std::set<protocol::ShardId> stored_shards_;    // They may have files.
   // The shards that have slices in the recovered WAL and had no replica here, and those segments.
   std::set<protocol::ShardId> foreign_wal_shards_;
   SegmentSet foreign_segments_;
   bool has_found_foreign_files_ = false;  // Those, or checkpoints of such shards.
-  std::map<protocol::ShardId, base::TimePoint> checkpoint_times_;
-  const base::TimePoint start_time_;
-  base::TimePoint sufficient_memory_time_;
+  base::TimePoint sufficient_memory_time_ = context_.now();
   // After a lasting shortage the capacity excludes an attempt, so that moved replicas stay away.
   bool has_lacked_memory_ = false;
-  std::vector<RecordWriter> idle_writers_;
-  std::map<protocol::ShardId, CheckpointWrite> checkpoint_writes_;
 
   uint64_t capacity_bytes_ = StorageSizes().capacity_bytes;
   std::optional<uint64_t> free_disk_bytes_;

@@ -12,6 +12,10 @@ namespace spotps::server {
 struct StorageSizes {
   uint64_t row_bytes = 0;  // Of all replicas, packed as in checkpoints.
   uint64_t max_shard_bytes = 0;
+  // What checkpoints of all replicas would write, at most row_bytes.
+  uint64_t checkpoint_cost_bytes = 0;
+  // What the checkpoint files take beyond row_bytes, for rows that later deltas have replaced.
+  uint64_t garbage_bytes = 0;
   // WAL segments that only undecided slices retain.
   uint64_t undecided_wal_bytes = 0;
   // The job's files plus the free space of their file system.
@@ -21,8 +25,10 @@ struct StorageSizes {
 };
 
 struct WalLimits {
-  // Checkpoints start when the segments with applied slices exceed this size.
+  // A replica's checkpoint starts when the segments with its applied slices are between these
+  // sizes.
   uint64_t checkpoint_bytes = 0;
+  uint64_t cycle_bytes = 0;
   // The server is overloaded when those segments exceed this size. Spare files fill up to it.
   uint64_t max_applied_bytes = 0;
   // It is also overloaded when they and the segments of lagging replicas exceed this size.
@@ -35,6 +41,8 @@ struct WalLimits {
   // large enough to bound how often they are rewritten.
   uint64_t max_row_bytes = 0;
   uint32_t max_checkpoint_count = 1;  // At once.
+  // The limit on garbage_bytes, relative to row_bytes.
+  double max_garbage_fraction = 0;
   bool is_limited_by_capacity = false;
 };
 
@@ -42,8 +50,8 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
 
 // Returns how many of the first replicas should start a checkpoint. retained_bytes descends, and
 // has the WAL that each idle replica retains. Simultaneous checkpoints would slow the server, so
-// each starts as late as an even spacing between checkpoint_bytes and 1.5 times that allows.
+// each starts as late as an even spacing between checkpoint_bytes and cycle_bytes allows.
 size_t count_due_checkpoints(std::span<const uint64_t> retained_bytes, size_t replica_count,
-                             uint64_t checkpoint_bytes);
+                             uint64_t checkpoint_bytes, uint64_t cycle_bytes);
 
 }  // namespace spotps::server

@@ -37,11 +37,24 @@ bool DiskBudget::try_start_wal_write(uint64_t byte_count, uint64_t growth_bytes)
   return true;
 }
 
-bool DiskBudget::try_start_checkpoint(protocol::ShardId shard, uint64_t byte_count) {
+uint64_t DiskBudget::count_pending_bytes() const {
+  return written_bytes_ - measured_bytes_ + unfinished_wal_bytes_ + unwritten_checkpoint_bytes_;
+}
+
+bool DiskBudget::try_start_delta(protocol::ShardId shard, uint64_t max_bytes) {
+  const uint64_t required_bytes =
+      count_pending_bytes() + max_bytes + reserved_bytes_ + growth_bytes_;
+  if (required_bytes > free_bytes_.value_or(0)) return false;
+  has_written_ = true;
+  checkpoint_writes_[shard] = {.final_bytes = max_bytes, .is_delta = true};
+  update_checkpoint_bytes();
+  return true;
+}
+
+bool DiskBudget::try_start_base(protocol::ShardId shard, uint64_t byte_count) {
   const uint64_t spare_bytes = get_spare_bytes();
   // A shard's first file replaces none, so it must leave the space in which files are replaced.
-  if (!try_admit_write(written_bytes_ - measured_bytes_ + unfinished_wal_bytes_ +
-                       unwritten_checkpoint_bytes_ + subtract_saturating(byte_count, spare_bytes) +
+  if (!try_admit_write(count_pending_bytes() + subtract_saturating(byte_count, spare_bytes) +
                        (file_sizes_.contains(shard) ? 0 : scratch_bytes_ + growth_bytes_))) {
     return false;
   }
@@ -70,15 +83,23 @@ void DiskBudget::finish_checkpoint(protocol::ShardId shard) {
   update_checkpoint_bytes();
 }
 
-void DiskBudget::record_checkpoint_file(protocol::ShardId shard, uint64_t byte_count,
-                                        bool keeps_spare) {
-  const uint64_t previous_bytes = std::exchange(file_sizes_[shard], byte_count);
+void DiskBudget::record_base_file(protocol::ShardId shard, uint64_t byte_count, bool keeps_spare) {
+  const uint64_t previous_bytes = std::exchange(file_sizes_[shard], {byte_count}).base_bytes;
   if (keeps_spare && previous_bytes > 0) spare_file_sizes_.push_back(previous_bytes);
 }
 
+void DiskBudget::record_delta_file(protocol::ShardId shard, uint64_t byte_count) {
+  file_sizes_.at(shard).delta_bytes += byte_count;
+}
+
 uint64_t DiskBudget::get_file_bytes(protocol::ShardId shard) const {
-  const auto file = file_sizes_.find(shard);
-  return file == file_sizes_.end() ? 0 : file->second;
+  const auto files = file_sizes_.find(shard);
+  return files == file_sizes_.end() ? 0 : files->second.base_bytes + files->second.delta_bytes;
+}
+
+uint64_t DiskBudget::get_delta_bytes(protocol::ShardId shard) const {
+  const auto files = file_sizes_.find(shard);
+  return files == file_sizes_.end() ? 0 : files->second.delta_bytes;
 }
 
 uint64_t DiskBudget::get_spare_bytes() const {
@@ -90,14 +111,14 @@ void DiskBudget::update_checkpoint_bytes() {
   uint64_t reusable_bytes = get_spare_bytes();
   for (const auto& [shard, write] : checkpoint_writes_) {
     unwritten_checkpoint_bytes_ += subtract_saturating(write.final_bytes, write.file_bytes);
-    reusable_bytes = std::max(reusable_bytes, get_file_bytes(shard));
+    if (!write.is_delta) reusable_bytes = std::max(reusable_bytes, get_file_bytes(shard));
   }
   reserved_bytes_ = scratch_bytes_ = 0;
   for (const auto& [shard, byte_count] : shard_bytes_) {
     const auto write = checkpoint_writes_.find(shard);
-    reserved_bytes_ += subtract_saturating(byte_count, write == checkpoint_writes_.end()
-                                                           ? get_file_bytes(shard)
-                                                           : write->second.final_bytes);
+    const bool has_next_base = write != checkpoint_writes_.end() && !write->second.is_delta;
+    reserved_bytes_ += subtract_saturating(
+        byte_count, has_next_base ? write->second.final_bytes : get_file_bytes(shard));
     scratch_bytes_ = std::max(scratch_bytes_, subtract_saturating(byte_count, reusable_bytes));
   }
   reserved_bytes_ += scratch_bytes_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <charconv>
+#include <utility>
 
 #include "base/streaming_copy.h"
 
@@ -11,6 +12,8 @@ namespace {
 
 constexpr uint32_t kMagic = 0x52505353;  // "SSPR"
 constexpr size_t kScanBytes = size_t{1} << 20;
+// Small records share a read, and a large one's read includes the next header.
+constexpr size_t kReadAheadBytes = size_t{256} << 10;
 // A chunk is hashed while its copy has left it in the L2 cache.
 constexpr size_t kCopyChunkBytes = size_t{128} << 10;
 
@@ -124,9 +127,23 @@ Result<RecordReader> RecordReader::open(base::FileSystem& file_system, const std
 }
 
 Result<std::span<std::byte>> RecordReader::read_pages(uint64_t offset, size_t size) {
-  const std::span<std::byte> pages = reserve_bytes(buffer_, size);
-  RETURN_IF_ERROR(file_->read_at(offset, pages));
-  return pages;
+  const uint64_t buffer_end = buffer_offset_ + buffered_bytes_;
+  std::span<std::byte> buffered_pages;
+  if (offset >= buffer_offset_ && offset < buffer_end)
+    buffered_pages = buffer_.span().subspan(offset - buffer_offset_, buffer_end - offset);
+  if (size <= buffered_pages.size()) return buffered_pages.first(size);
+  const size_t new_bytes = std::min<uint64_t>(size + kReadAheadBytes, size_ - offset);
+  base::AlignedBuffer previous_buffer;
+  if (buffer_.size() < new_bytes) previous_buffer = std::exchange(buffer_, {});
+  const std::span<std::byte> pages = reserve_bytes(buffer_, new_bytes);
+  if (!buffered_pages.empty())
+    std::memmove(pages.data(), buffered_pages.data(), buffered_pages.size());
+  buffered_bytes_ = 0;
+  RETURN_IF_ERROR(
+      file_->read_at(offset + buffered_pages.size(), pages.subspan(buffered_pages.size())));
+  buffer_offset_ = offset;
+  buffered_bytes_ = new_bytes;
+  return pages.first(size);
 }
 
 Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {

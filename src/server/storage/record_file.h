@@ -85,6 +85,8 @@ class RecordReader {
   uint32_t min_format_version_;
   uint64_t offset_ = 0;
   base::AlignedBuffer buffer_;
+  uint64_t buffer_offset_ = 0;  // In the file.
+  uint64_t buffered_bytes_ = 0;
 };
 
 // Returns "<path> is corrupt at byte <offset>: <problem>", and what the operator can do.

@@ -1,12 +1,15 @@
 #include "server/storage/wal_directory.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace spotps::server {
 namespace {
 
 constexpr std::string_view kSegmentSuffix = ".wal";
 constexpr std::string_view kSpareSuffix = ".spare";
+// Such a file is empty, so that it can be created on a full disk.
+constexpr std::string_view kOffsetSuffix = ".replayed";
 
 struct EntryHeader {
   uint64_t attempt_id = 0;
@@ -37,6 +40,10 @@ std::string WalDirectory::get_file_path(SegmentNumber segment, std::string_view 
   return fmt::format("{}/{:012}{}", path_, segment, suffix);
 }
 
+std::string WalDirectory::get_offset_path(SegmentNumber segment, uint64_t offset) const {
+  return get_file_path(segment, fmt::format("-{}{}", offset, kOffsetSuffix));
+}
+
 std::string WalDirectory::get_segment_path(SegmentNumber segment) const {
   return get_file_path(segment, kSegmentSuffix);
 }
@@ -51,7 +58,34 @@ Result<std::vector<SegmentNumber>> WalDirectory::open_directory() {
     if (spare) spare_segments_.push_back(*spare);
     last_segment_ = std::max({last_segment_, segment.value_or(0), spare.value_or(0)});
   }
+  for (const std::string_view name : names) {
+    const size_t offset_index = name.find('-') + 1;
+    const auto segment = parse_file_number(name.substr(0, offset_index), "", "-");
+    const auto offset = parse_file_number(name.substr(offset_index), "", kOffsetSuffix);
+    if (!segment || !offset) continue;
+    // If a segment has several, each is valid.
+    if (!std::ranges::binary_search(segments, *segment) ||
+        !replay_offsets_.emplace(*segment, *offset).second) {
+      RETURN_IF_ERROR(file_system_.remove_path(get_offset_path(*segment, *offset)));
+    }
+  }
   return segments;
+}
+
+Status WalDirectory::save_replay_offsets(const ReplayOffsets& offsets) {
+  ReplayOffsets previous_offsets = std::exchange(replay_offsets_, offsets);
+  for (const auto& [segment, offset] : offsets) {
+    const auto previous = previous_offsets.find(segment);
+    if (previous != previous_offsets.end() && previous->second == offset) {
+      previous_offsets.erase(previous);
+      continue;
+    }
+    RETURN_IF_ERROR(
+        file_system_.open_file(get_offset_path(segment, offset), base::OpenMode::kCreate).status());
+  }
+  for (const auto& [segment, offset] : previous_offsets)
+    RETURN_IF_ERROR(file_system_.remove_path(get_offset_path(segment, offset)));
+  return {};
 }
 
 Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment) const {

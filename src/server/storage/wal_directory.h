@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <map>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -12,6 +15,7 @@ namespace spotps::server {
 
 // Numbers the files of the write-ahead log (WAL), from 1. Never reused.
 using SegmentNumber = uint64_t;
+using SegmentSet = absl::flat_hash_set<SegmentNumber>;
 
 // One stage request.
 struct WalEntry {
@@ -37,10 +41,17 @@ struct WalChunk {
 // The segment files of a WAL. Blocking. Thread-safe after open_directory, for distinct streams.
 class WalDirectory {
  public:
+  // Where the entries of a segment start that a replay may need. The default is 0.
+  using ReplayOffsets = std::map<SegmentNumber, uint64_t>;
+
   WalDirectory(base::FileSystem& file_system, std::string path, uint64_t job_id);
 
   // Creates the directory if needed, and returns its segments in order. New records never go there.
   Result<std::vector<SegmentNumber>> open_directory();
+
+  // Neither may run during save_replay_offsets. A crash can restore earlier offsets, or none.
+  const ReplayOffsets& get_replay_offsets() const { return replay_offsets_; }
+  Status save_replay_offsets(const ReplayOffsets& offsets);
 
   // Returns the entries before the segment's end or torn tail, or kDataLoss if synced data is
   // corrupt.
@@ -69,12 +80,14 @@ class WalDirectory {
 
  private:
   std::string get_file_path(SegmentNumber segment, std::string_view suffix) const;
+  std::string get_offset_path(SegmentNumber segment, uint64_t offset) const;
   uint64_t get_file_id(SegmentNumber segment) const { return base::mix64(job_id_) + segment; }
   Status start_segment(WalStream& stream);
 
   base::FileSystem& file_system_;
   const std::string path_;
   const uint64_t job_id_;
+  ReplayOffsets replay_offsets_;
   mutable std::mutex mutex_;  // Guards the members below. Never held during I/O.
   SegmentNumber last_segment_ = 0;
   std::vector<SegmentNumber> spare_segments_;

@@ -8,8 +8,6 @@ namespace {
 
 // Larger writes are no faster, and delay their first entry.
 constexpr uint64_t kMaxGroupBytes = (uint64_t{8} << 20) - (uint64_t{64} << 10);
-// The recovery reads a segment in about this many chunks.
-constexpr uint64_t kChunksPerSegment = 8;
 
 }  // namespace
 
@@ -19,63 +17,18 @@ WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t jo
       streams_(context.get_options().wal_stream_count) {}
 
 void WriteAheadLog::open(base::Task on_opened) {
+  const auto segments = std::make_shared<std::vector<SegmentNumber>>();
   context_.run_in_background(
-      [this]() -> Status {
-        ASSIGN_OR_RETURN(const auto segments, directory_.open_directory());
-        unopened_segments_.insert(segments.begin(), segments.end());
+      [this, segments]() -> Status {
+        ASSIGN_OR_RETURN(*segments, directory_.open_directory());
         return {};
       },
-      [this, on_opened = std::move(on_opened)]() mutable {
+      [this, segments, on_opened = std::move(on_opened)]() mutable {
         open_start_time_.reset();
-        add_next_cursor(0);
+        replay_.start(*segments);
         start_writes();
         on_opened();
       });
-}
-
-void WriteAheadLog::recover_chunk(EntryCallback on_entry, base::Task on_finished) {
-  if (recovery_cursors_.empty() || std::exchange(is_reading_, true)) return;
-  const RecoveryCursor cursor = *recovery_cursors_.begin();
-  const uint64_t min_bytes = context_.get_options().wal_segment_bytes / kChunksPerSegment + 1;
-  const auto chunk = std::make_shared<WalChunk>();
-  context_.run_in_background(
-      [this, cursor, min_bytes, chunk]() -> Status {
-        ASSIGN_OR_RETURN(*chunk, directory_.read_chunk(cursor.segment, cursor.offset, min_bytes));
-        return {};
-      },
-      [this, cursor, chunk, on_entry = std::move(on_entry),
-       on_finished = std::move(on_finished)]() mutable {
-        for (const WalEntry& entry : chunk->entries) on_entry(entry, cursor.segment);
-        advance_cursor(cursor, *chunk);
-        is_reading_ = false;
-        on_finished();
-      });
-}
-
-protocol::LogIndex WriteAheadLog::get_recovered_index() const {
-  return recovery_cursors_.empty() ? 0 : recovery_cursors_.begin()->log_index;
-}
-
-void WriteAheadLog::add_next_cursor(protocol::LogIndex log_index) {
-  if (unopened_segments_.empty()) return;
-  recovery_cursors_.insert(
-      {log_index, unopened_segments_.extract(unopened_segments_.begin()).value()});
-}
-
-void WriteAheadLog::advance_cursor(RecoveryCursor cursor, const WalChunk& chunk) {
-  recovery_cursors_.erase(cursor);
-  const std::vector<WalEntry>& entries = chunk.entries;
-  // The next segment was started after this one.
-  if (cursor.offset == 0) {
-    add_next_cursor(entries.empty() ? cursor.log_index : entries.front().position.index);
-  }
-  if (!entries.empty()) cursor.log_index = entries.back().position.index;
-  if (chunk.next_offset) {
-    recovery_cursors_.insert({cursor.log_index, cursor.segment, *chunk.next_offset});
-    return;
-  }
-  uint64_t& segment_bytes = closed_segment_bytes_[cursor.segment] = cursor.offset;
-  for (const WalEntry& entry : entries) segment_bytes += entry.payload.size();
 }
 
 void WriteAheadLog::append_entry(WalEntry entry, AppendCallback on_finished) {
@@ -92,6 +45,8 @@ void WriteAheadLog::release_segments(const SegmentSet& required_segments) {
     released_segments_.push_back(closed_segment.first);
     return true;
   });
+  for (const SegmentNumber segment : replay_.release_chunks(required_segments))
+    released_segments_.push_back(segment);
   start_recycling();
   for (Stream& stream : streams_) {
     if (!stream.write_start_time && stream.needs_marker) start_write(stream);
@@ -113,7 +68,7 @@ void WriteAheadLog::start_recycling() {
 }
 
 uint64_t WriteAheadLog::count_closed_bytes(const SegmentSet& segments) const {
-  uint64_t total_bytes = 0;
+  uint64_t total_bytes = replay_.count_bytes(segments);
   for (const auto& [segment, bytes] : closed_segment_bytes_) {
     if (segments.contains(segment)) total_bytes += bytes;
   }

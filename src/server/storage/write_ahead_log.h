@@ -1,27 +1,21 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 
 #include "server/node_context.h"
-#include "server/storage/wal_directory.h"
+#include "server/storage/wal_replay.h"
 
 namespace spotps::server {
-
-using SegmentSet = absl::flat_hash_set<SegmentNumber>;
 
 // Group commit over a WalDirectory: entries that arrive during one write share the next one. A
 // backlog goes to further streams, so that the disk works while a stream copies or waits.
 class WriteAheadLog {
  public:
   using AppendCallback = absl::AnyInvocable<void(SegmentNumber)>;
-  using EntryCallback = std::function<void(const WalEntry&, SegmentNumber)>;
 
   WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id);
 
@@ -29,15 +23,8 @@ class WriteAheadLog {
   // and during the recovery.
   void open(base::Task on_opened);
 
-  bool is_recovered() const { return !open_start_time_ && recovery_cursors_.empty(); }
-
-  // Passes the next few MiB of entries to on_entry, and then calls on_finished. Does nothing before
-  // the WAL is open, after its recovery, or until the previous call has finished.
-  void recover_chunk(EntryCallback on_entry, base::Task on_finished);
-
-  // The entries that were appended before this log index have been recovered, apart from a few that
-  // raced with the start of a segment.
-  protocol::LogIndex get_recovered_index() const;
+  WalReplay& get_replay() { return replay_; }
+  bool is_recovered() const { return !open_start_time_ && replay_.is_finished(); }
 
   // Calls on_finished with the entry's segment after fdatasync. Entries finish in any order.
   void append_entry(WalEntry entry, AppendCallback on_finished);
@@ -80,19 +67,6 @@ class WriteAheadLog {
     bool needs_marker = false;
   };
 
-  // Streams write to several segments at once, so the recovery merges those by log index.
-  struct RecoveryCursor {
-    protocol::LogIndex log_index = 0;  // A lower bound for its unread entries.
-    SegmentNumber segment = 0;
-    uint64_t offset = 0;
-
-    bool operator<(const RecoveryCursor& other) const {
-      return std::pair(log_index, segment) < std::pair(other.log_index, other.segment);
-    }
-  };
-
-  void add_next_cursor(protocol::LogIndex log_index);
-  void advance_cursor(RecoveryCursor cursor, const WalChunk& chunk);
   void start_recycling();
   void start_writes();
   void start_write(Stream& stream);
@@ -102,6 +76,7 @@ class WriteAheadLog {
   NodeContext& context_;
   std::atomic<uint64_t> segment_bytes_ = context_.get_options().wal_segment_bytes;
   WalDirectory directory_;
+  WalReplay replay_{context_, directory_};
   std::deque<QueuedEntry> queue_;
   uint64_t waiting_bytes_ = 0;  // In queue_.
   uint64_t queued_bytes_ = 0;   // In queue_ or in a write.
@@ -112,10 +87,6 @@ class WriteAheadLog {
   std::vector<SegmentNumber> released_segments_;
   size_t max_spare_count_ = SIZE_MAX;
   bool is_recycling_ = false;
-
-  std::set<SegmentNumber> unopened_segments_;
-  std::set<RecoveryCursor> recovery_cursors_;
-  bool is_reading_ = false;
 };
 
 }  // namespace spotps::server

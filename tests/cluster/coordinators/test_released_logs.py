@@ -104,9 +104,16 @@ def start_provisional_branch(start_spotps, group, directory, processes):
         os.rename(data_directory, f"{data_directory}.old")
     group.start(0, 1, 2)
     group.wait_for_voters()
-    checkpoints = set(directory.glob("server-?/job-*/*.checkpoint"))
+    checkpoints = set(directory.glob("server-?/job-*/shard-*"))
     start_servers(start_spotps, group, directory)
-    wait_until(lambda: not checkpoints & set(directory.glob("server-?/job-*/*.checkpoint")))
+
+    def list_replicas(paths):
+        return {(path.parent, path.name.split("-")[1]) for path in paths}
+
+    def has_checkpointed_all_replicas():
+        paths = set(directory.glob("server-?/job-*/shard-*"))
+        return list_replicas(paths) == list_replicas(paths - checkpoints)
+    wait_until(has_checkpointed_all_replicas)
     wait_for_status(lambda status: status["is_log_provisional"]
                     and status["under_replicated_shard_count"] == 0)
 

@@ -103,7 +103,7 @@ class TracedJob:
         return {path: path.read_bytes() for path in self._directory.glob("server-?/job-*/*")}
 
     def list_checkpoints(self, server_index):
-        return set(self._directory.glob(f"server-{server_index}/job-*/*.checkpoint"))
+        return set(self._directory.glob(f"server-{server_index}/job-*/shard-*"))
 
     def add_servers(self, indexes):
         self.cluster.servers.extend(None for _ in indexes)

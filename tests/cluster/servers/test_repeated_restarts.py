@@ -5,8 +5,6 @@ import signal
 import time
 from pathlib import Path
 
-import pytest
-
 from harness import wait_until
 from server_group import MEBIBYTE, ServerGroup
 
@@ -27,8 +25,6 @@ def wait_for_read_bytes(pids: list[int], byte_count: int) -> bool:
     return False
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/interrupted-replay-starts-again.md")
 def test_interrupted_replays_of_the_wal_accumulate(start_process, tmp_path):
     def count_wal_bytes():
         return sum(path.stat().st_size for path in group.list_files("a", "*.wal"))

@@ -25,7 +25,7 @@ TEST_F(DiskBudgetTest, AServerWithItsOwnDiskMayUseAllButTheMargin) {
   EXPECT_FALSE(budget.is_exhausted());
   EXPECT_TRUE(budget.try_start_wal_write(100 * kMebibyte, 0));
   EXPECT_FALSE(budget.try_start_wal_write(1, 0));
-  EXPECT_FALSE(budget.try_start_checkpoint(0, 1));
+  EXPECT_FALSE(budget.try_start_base(0, 1));
 }
 
 TEST_F(DiskBudgetTest, TheWalLeavesSpaceForTheRowsThatItsEntriesAdd) {
@@ -38,10 +38,21 @@ TEST_F(DiskBudgetTest, TheWalLeavesSpaceForTheRowsThatItsEntriesAdd) {
 
 TEST_F(DiskBudgetTest, AFirstCheckpointLeavesSpaceToReplaceTheOthers) {
   measure_disk();
-  budget.record_checkpoint_file(0, 60 * kMebibyte, /*keeps_spare=*/true);
+  budget.record_base_file(0, 60 * kMebibyte, /*keeps_spare=*/true);
   budget.set_shard_sizes({{0, 60 * kMebibyte}, {1, 50 * kMebibyte}}, 0);
-  EXPECT_FALSE(budget.try_start_checkpoint(1, 50 * kMebibyte));
-  EXPECT_TRUE(budget.try_start_checkpoint(0, 60 * kMebibyte));
+  EXPECT_FALSE(budget.try_start_base(1, 50 * kMebibyte));
+  EXPECT_TRUE(budget.try_start_base(0, 60 * kMebibyte));
+}
+
+TEST_F(DiskBudgetTest, ADeltaLeavesSpaceForABaseAndItsRefusalIsNoShortage) {
+  measure_disk();
+  budget.record_base_file(0, 60 * kMebibyte, /*keeps_spare=*/false);
+  budget.set_shard_sizes({{0, 60 * kMebibyte}}, 0);
+  EXPECT_FALSE(budget.try_start_delta(0, 41 * kMebibyte));
+  measure_disk();
+  EXPECT_FALSE(budget.is_exhausted());
+  EXPECT_TRUE(budget.try_start_delta(0, 40 * kMebibyte));
+  EXPECT_FALSE(budget.try_start_wal_write(1, 0));
 }
 
 TEST_F(DiskBudgetTest, AWriteCountsUntilAMeasurementStartsAfterItsEnd) {
@@ -56,30 +67,30 @@ TEST_F(DiskBudgetTest, AWriteCountsUntilAMeasurementStartsAfterItsEnd) {
 
 TEST_F(DiskBudgetTest, TheWalLeavesSpaceForCheckpoints) {
   measure_disk();
-  budget.record_checkpoint_file(0, 30 * kMebibyte, /*keeps_spare=*/true);
+  budget.record_base_file(0, 30 * kMebibyte, /*keeps_spare=*/true);
   budget.set_shard_sizes({{0, 40 * kMebibyte}, {1, 30 * kMebibyte}}, 0);
   EXPECT_FALSE(budget.try_start_wal_write(11 * kMebibyte, 0));
   EXPECT_TRUE(budget.try_start_wal_write(10 * kMebibyte, 0));
-  EXPECT_TRUE(budget.try_start_checkpoint(0, 40 * kMebibyte));
+  EXPECT_TRUE(budget.try_start_base(0, 40 * kMebibyte));
   budget.record_checkpoint_progress(0, 40 * kMebibyte);
-  budget.record_checkpoint_file(0, 40 * kMebibyte, /*keeps_spare=*/true);
+  budget.record_base_file(0, 40 * kMebibyte, /*keeps_spare=*/true);
   budget.finish_checkpoint(0);
   budget.set_shard_sizes({{0, 40 * kMebibyte}, {1, 30 * kMebibyte}}, 0);
-  EXPECT_TRUE(budget.try_start_checkpoint(1, 30 * kMebibyte));
+  EXPECT_TRUE(budget.try_start_base(1, 30 * kMebibyte));
 }
 
 TEST_F(DiskBudgetTest, AReplacedFileServesOneCheckpoint) {
   measure_disk();
-  budget.record_checkpoint_file(0, 500 * kMebibyte, /*keeps_spare=*/true);
-  EXPECT_FALSE(budget.try_start_checkpoint(0, 500 * kMebibyte));
-  budget.record_checkpoint_file(0, 500 * kMebibyte, /*keeps_spare=*/true);
-  EXPECT_TRUE(budget.try_start_checkpoint(0, 500 * kMebibyte));
-  EXPECT_FALSE(budget.try_start_checkpoint(1, 500 * kMebibyte));
+  budget.record_base_file(0, 500 * kMebibyte, /*keeps_spare=*/true);
+  EXPECT_FALSE(budget.try_start_base(0, 500 * kMebibyte));
+  budget.record_base_file(0, 500 * kMebibyte, /*keeps_spare=*/true);
+  EXPECT_TRUE(budget.try_start_base(0, 500 * kMebibyte));
+  EXPECT_FALSE(budget.try_start_base(1, 500 * kMebibyte));
 }
 
 TEST_F(DiskBudgetTest, IsExhaustedOnlyWhileNoWriteIsInProgress) {
   measure_disk();
-  ASSERT_TRUE(budget.try_start_checkpoint(0, kMebibyte));
+  ASSERT_TRUE(budget.try_start_base(0, kMebibyte));
   for (const bool expected_exhaustion : {false, false, true}) {
     ASSERT_FALSE(budget.try_start_wal_write(60 * kMebibyte, 0));
     measure_disk();

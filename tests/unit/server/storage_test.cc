@@ -154,7 +154,8 @@ class CheckpointTest : public DirectoryTest {
   Result<protocol::LogPosition> load_after_restart(uint64_t job_id, protocol::ShardId shard) {
     CheckpointDirectory checkpoints(base::get_posix_file_system(), directory_, job_id);
     EXPECT_THAT(*checkpoints.open_directory(), ElementsAre(shard));
-    return checkpoints.load_checkpoint(shard, *make_rows(0));
+    ASSIGN_OR_RETURN(const auto loaded, checkpoints.load_checkpoint(shard, *make_rows(0)));
+    return loaded.position;
   }
 
   std::vector<std::string> list_files() const {
@@ -172,10 +173,10 @@ TEST_F(CheckpointTest, RestoresRowsAndPosition) {
   for (const uint64_t row_count : {0, 1, 1000}) {
     write_checkpoint(row_count, {17, 99});
     const auto rows = make_rows(0);
-    const Result<protocol::LogPosition> position = checkpoints_.load_checkpoint(3, *rows);
-    ASSERT_EQ(position.status().message(), "");
-    EXPECT_EQ(position->index, 17);
-    EXPECT_EQ(position->hash, 99);
+    const Result<LoadedCheckpoint> loaded = checkpoints_.load_checkpoint(3, *rows);
+    ASSERT_EQ(loaded.status().message(), "");
+    EXPECT_EQ(loaded->position.index, 17);
+    EXPECT_EQ(loaded->position.hash, 99);
     EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(row_count)));
     EXPECT_NE(compute_digest(rows), compute_digest(make_rows(row_count + 1)));
   }
@@ -206,7 +207,7 @@ TEST_F(CheckpointTest, OverwritesAReplacedFileAndRefusesItsOldRecords) {
   const std::string path = directory_ + "/shard-0003-3.checkpoint";
   EXPECT_EQ(std::filesystem::file_size(path), old_bytes.size());
   const auto rows = make_rows(0);
-  EXPECT_EQ(checkpoints_.load_checkpoint(3, *rows)->index, 19);
+  EXPECT_EQ(checkpoints_.load_checkpoint(3, *rows)->position.index, 19);
   EXPECT_EQ(compute_digest(rows), compute_digest(make_rows(800)));
   ASSERT_TRUE(base::get_posix_file_system().write_file_atomically(path, old_bytes).ok());
   EXPECT_EQ(load_checkpoint().code(), ErrorCode::kDataLoss);
@@ -230,6 +231,97 @@ TEST_F(CheckpointTest, FlippedBitOrTruncationIsCorruption) {
   for (uint64_t page_count = size / base::kPageBytes; page_count-- > 0;) {
     std::filesystem::resize_file(path_, page_count * base::kPageBytes);
     EXPECT_EQ(load_checkpoint().code(), ErrorCode::kDataLoss) << page_count << " pages";
+  }
+}
+
+class DeltaTest : public CheckpointTest {
+ protected:
+  // Writes a base at log index 1, and deltas at 2 and 3.
+  DeltaTest() {
+    write_rows(table::ScanPurpose::kBase, 1);
+    for (const protocol::LogIndex index : {2, 3}) write_rows(table::ScanPurpose::kDelta, index);
+  }
+
+  // Changes 50 rows and adds 50.
+  void modify_rows(uint64_t value) {
+    std::vector<uint64_t> packed_rows;
+    for (uint64_t index = 0; index < 100; ++index) {
+      const uint64_t key = 3 * (base::mix64(100 * value + index) % kRowCount) + index % 2;
+      packed_rows.insert(packed_rows.end(), {key, value, value});
+    }
+    ASSERT_TRUE(rows_->insert_packed_rows(0, std::as_bytes(std::span(packed_rows))).ok());
+  }
+
+  // The rows change before the scan and during it.
+  void write_rows(table::ScanPurpose purpose, protocol::LogIndex index) {
+    modify_rows(++last_value_);
+    digests_[index] = compute_digest(rows_);
+    table::ShardSnapshot snapshot(rows_, size_t{128} << 10, table::RowFormat::kServer, purpose);
+    RecordWriter writer;
+    ASSERT_TRUE((purpose == table::ScanPurpose::kBase
+                     ? checkpoints_.start_checkpoint(3, {index, index}, writer)
+                     : checkpoints_.start_delta(3, {index, index}, writer))
+                    .ok());
+    for (table::ShardSnapshot::Chunk chunk; !chunk.is_last;) {
+      modify_rows(++last_value_);
+      chunk = snapshot.read_chunk();
+      ASSERT_TRUE(checkpoints_.write_chunk(3, chunk, writer).ok());
+    }
+  }
+
+  void expect_rows_after_restart(protocol::LogIndex index) {
+    CheckpointDirectory checkpoints(base::get_posix_file_system(), directory_, 1);
+    ASSERT_THAT(*checkpoints.open_directory(), ElementsAre(3));
+    const auto rows = make_rows(0);
+    EXPECT_EQ(checkpoints.load_checkpoint(3, *rows)->position.index, index);
+    EXPECT_EQ(compute_digest(rows), digests_.at(index));
+  }
+
+  static constexpr uint64_t kRowCount = 20'000;
+  const std::shared_ptr<table::ShardRows> rows_ = make_rows(kRowCount);
+  uint64_t last_value_ = 0;
+  std::map<protocol::LogIndex, uint64_t> digests_;
+  const std::string delta_path_ = directory_ + "/shard-0003-2.delta";
+};
+
+TEST_F(DeltaTest, RestoresTheRowsFromFilesOfTheSizeOfTheChanges) {
+  expect_rows_after_restart(3);
+  EXPECT_LT(std::filesystem::file_size(delta_path_), std::filesystem::file_size(path_) / 10);
+  EXPECT_GT(rows_->estimate_changed_bytes(), rows_->get_packed_bytes() / 100);
+  EXPECT_LT(rows_->estimate_changed_bytes(), rows_->get_packed_bytes() / 20);
+}
+
+TEST_F(DeltaTest, HasEveryRowOnceMostHaveChanged) {
+  for (int count = 0; count < 300; ++count) modify_rows(++last_value_);
+  EXPECT_EQ(rows_->estimate_changed_bytes(), rows_->get_packed_bytes());
+  write_rows(table::ScanPurpose::kDelta, 4);
+  expect_rows_after_restart(4);
+}
+
+TEST_F(DeltaTest, ABaseReplacesTheDeltasEvenIfACrashRestoresOne) {
+  const std::string delta_bytes = *base::get_posix_file_system().read_file(delta_path_);
+  write_rows(table::ScanPurpose::kBase, 4);
+  EXPECT_THAT(list_files(), ElementsAre("1.tmp", "shard-0003-4.checkpoint"));
+  ASSERT_TRUE(base::get_posix_file_system().write_file_atomically(delta_path_, delta_bytes).ok());
+  expect_rows_after_restart(4);
+  EXPECT_THAT(list_files(), ElementsAre("shard-0003-4.checkpoint"));
+}
+
+TEST_F(DeltaTest, AnInterruptedRemovalLeavesEarlierRowsOrNone) {
+  std::filesystem::rename(delta_path_, directory_ + "/moved");
+  expect_rows_after_restart(1);
+  std::filesystem::rename(directory_ + "/moved", delta_path_);
+  std::filesystem::remove(path_);
+  CheckpointDirectory checkpoints(base::get_posix_file_system(), directory_, 1);
+  EXPECT_THAT(*checkpoints.open_directory(), ElementsAre());
+  EXPECT_THAT(list_files(), ElementsAre());
+}
+
+TEST_F(DeltaTest, FlippedBitIsCorruption) {
+  for (uint64_t offset = 0; offset < std::filesystem::file_size(delta_path_); offset += 4001) {
+    flip_bit(delta_path_, offset);
+    EXPECT_THAT(load_checkpoint().message(), HasSubstr(delta_path_ + " is corrupt")) << offset;
+    flip_bit(delta_path_, offset);
   }
 }
 

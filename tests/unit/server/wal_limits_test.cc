@@ -9,30 +9,54 @@ namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 
+constexpr uint64_t kGibibyte = uint64_t{1} << 30;
+
 TEST(WalLimitsTest, LeaveSpaceForCheckpointsAndUndecidedSlices) {
-  const struct {
-    const char* name;
-    uint64_t capacity_mebibytes;
-    uint64_t expected_checkpoint_mebibytes;
-    uint64_t expected_max_committed_mebibytes;
-  } test_cases[] = {
-      {"large disk", 100'000, 2000, 4000 + 2048},
-      {"limits only catch-up", 9500, 2000, 6000},
-      {"small disk", 3500, 750, 1500},
-      {"two checkpoints at once", 2100, 300, 600},
-      {"smaller than the checkpoints", 900, 0, 0},
-  };
-  for (const auto& test_case : test_cases) {
-    SCOPED_TRACE(test_case.name);
+  for (const uint64_t capacity_mebibytes : {100'000, 9500, 3500, 2100, 1400, 900}) {
+    SCOPED_TRACE(capacity_mebibytes);
     const WalLimits limits =
         compute_wal_limits({}, {.row_bytes = 1000 * kMebibyte,
                                 .max_shard_bytes = 100 * kMebibyte,
+                                .checkpoint_cost_bytes = 1000 * kMebibyte,
+                                .garbage_bytes = 50 * kMebibyte,
                                 .undecided_wal_bytes = 100 * kMebibyte,
-                                .capacity_bytes = test_case.capacity_mebibytes * kMebibyte});
-    EXPECT_EQ(limits.checkpoint_bytes, test_case.expected_checkpoint_mebibytes * kMebibyte);
-    EXPECT_EQ(limits.max_committed_bytes, test_case.expected_max_committed_mebibytes * kMebibyte);
+                                .capacity_bytes = capacity_mebibytes * kMebibyte});
+    const uint64_t other_bytes = (1150 + 100 * limits.max_checkpoint_count) * kMebibyte;
+    if (other_bytes > capacity_mebibytes * kMebibyte) {
+      EXPECT_EQ(limits.max_committed_bytes, 0);
+    } else {
+      EXPECT_LE(other_bytes + limits.max_committed_bytes + 3 * limits.segment_bytes,
+                capacity_mebibytes * kMebibyte);
+    }
     // Otherwise an overload could last without any checkpoint being due.
-    EXPECT_LE(limits.checkpoint_bytes, limits.max_applied_bytes);
+    EXPECT_LE(limits.checkpoint_bytes, limits.cycle_bytes);
+    EXPECT_LE(limits.cycle_bytes, limits.max_applied_bytes);
+    EXPECT_LE(limits.max_applied_bytes, limits.max_committed_bytes);
+  }
+}
+
+TEST(WalLimitsTest, TheCycleFollowsTheCostOfCheckpointsAndBoundsTheReplay) {
+  const auto compute_cycle_mebibytes = [](uint64_t cost_mebibytes) {
+    return compute_wal_limits({}, {.row_bytes = 20 * kGibibyte,
+                                   .max_shard_bytes = kGibibyte,
+                                   .checkpoint_cost_bytes = cost_mebibytes * kMebibyte})
+               .cycle_bytes /
+           kMebibyte;
+  };
+  EXPECT_EQ(compute_cycle_mebibytes(1), 192);
+  EXPECT_EQ(compute_cycle_mebibytes(1000), 6000);
+  EXPECT_EQ(compute_cycle_mebibytes(5000), 12'288);
+  EXPECT_EQ(compute_cycle_mebibytes(20'000), 30'000);
+}
+
+TEST(WalLimitsTest, TwiceTheRowsAndTwoGibibytesLetCheckpointsWriteLessThanTheWal) {
+  for (uint64_t row_bytes = 100 * kMebibyte; row_bytes <= 8 * kGibibyte; row_bytes *= 3) {
+    const WalLimits limits =
+        compute_wal_limits({}, {.row_bytes = row_bytes,
+                                .max_shard_bytes = row_bytes / 16,
+                                .checkpoint_cost_bytes = row_bytes,
+                                .capacity_bytes = 2 * row_bytes + 2 * kGibibyte});
+    EXPECT_GE(limits.cycle_bytes, row_bytes);
   }
 }
 
@@ -41,19 +65,21 @@ TEST(WalLimitsTest, OtherServersOnTheDiskLimitTheWalButNotTheRows) {
   const WalLimits exclusive_limits = compute_wal_limits({}, sizes);
   sizes.other_server_bytes = 600 * kMebibyte;
   const WalLimits limits = compute_wal_limits({}, sizes);
-  EXPECT_EQ(limits.max_committed_bytes, 225 * kMebibyte);
+  EXPECT_GT(limits.max_committed_bytes, 270 * kMebibyte);
+  EXPECT_LT(limits.max_committed_bytes, 300 * kMebibyte);
   EXPECT_EQ(limits.max_row_bytes, exclusive_limits.max_row_bytes);
 }
 
-TEST(WalLimitsTest, RowsThatFitAreRewrittenAtMostEightTimesForEachSizeOfThemInTheWal) {
+TEST(WalLimitsTest, RowsThatFitAreRewrittenAtMostFourTimesForEachSizeOfThemInTheWal) {
   for (uint64_t row_bytes = 100 * kMebibyte; row_bytes < 10'000 * kMebibyte;
        row_bytes += 100 * kMebibyte) {
     const WalLimits limits = compute_wal_limits({}, {.row_bytes = row_bytes,
                                                      .max_shard_bytes = row_bytes / 8,
+                                                     .checkpoint_cost_bytes = row_bytes,
                                                      .capacity_bytes = 10'000 * kMebibyte});
     SCOPED_TRACE(row_bytes);
     EXPECT_TRUE(row_bytes <= limits.max_row_bytes || row_bytes > 5000 * kMebibyte);
-    EXPECT_TRUE(row_bytes > limits.max_row_bytes || 8 * limits.checkpoint_bytes >= row_bytes);
+    EXPECT_TRUE(row_bytes > limits.max_row_bytes || 4 * limits.cycle_bytes >= row_bytes);
   }
 }
 
@@ -64,7 +90,9 @@ TEST(WalLimitsTest, SpaceCheckpointsOverTheGrowthOfTheWal) {
   std::vector<uint64_t> start_offsets;
   for (uint64_t offset = 1; offset <= 3 * kCheckpointBytes; ++offset) {
     for (uint64_t& bytes : retained_bytes) ASSERT_LE(++bytes, kCheckpointBytes * 3 / 2);
-    if (count_due_checkpoints(retained_bytes, kReplicaCount, kCheckpointBytes) == 0) continue;
+    if (count_due_checkpoints(retained_bytes, kReplicaCount, kCheckpointBytes,
+                              kCheckpointBytes * 3 / 2) == 0)
+      continue;
     retained_bytes.erase(retained_bytes.begin());
     retained_bytes.push_back(0);
     start_offsets.push_back(offset);
@@ -77,8 +105,8 @@ TEST(WalLimitsTest, SpaceCheckpointsOverTheGrowthOfTheWal) {
 }
 
 TEST(WalLimitsTest, MakeAllOverdueCheckpointsDue) {
-  EXPECT_EQ(count_due_checkpoints(std::vector<uint64_t>{151, 151, 151, 90}, 4, 100), 3);
-  EXPECT_EQ(count_due_checkpoints(std::vector<uint64_t>{1, 1, 0}, 3, 0), 2);
+  EXPECT_EQ(count_due_checkpoints(std::vector<uint64_t>{151, 151, 151, 90}, 4, 100, 150), 3);
+  EXPECT_EQ(count_due_checkpoints(std::vector<uint64_t>{1, 1, 0}, 3, 0, 0), 2);
 }
 
 }  // namespace
