@@ -1,10 +1,11 @@
 """Grows a table of dimension 64 on servers with little disk space or memory.
 
 Half of a unit's keys have a Zipf distribution, and the other half walk over the key range, so the
-table grows steadily to --rows and then keeps its size. Each line of output has the rate and the
+table grows steadily to --rows and then keeps its size; from then on the walk covers only
+--active-rows. Each line of output has the rate and the
 disk bytes for each pushed byte, of which replication alone costs 2. If the job pauses, one more
 server starts, without limits. The benchmark fails if a server exits or is evicted, or if a sum is
-wrong.
+wrong. --faults follow each other once the table has had its full size for --steady-seconds.
 """
 
 import argparse
@@ -25,8 +26,10 @@ from numpy.typing import NDArray
 
 import spotps
 from benchmarks.common import BUILD_DIRECTORY, make_parser
+from benchmarks.server_faults import FAULTS, measure_fault
 
 DIMENSION = 64
+MAX_EXACT_BFLOAT16_SUM = 256
 PARTITION_COUNT = 16
 PAUSED_EXIT_STATUS = 4
 REPORT_INTERVAL_SECONDS = 5
@@ -35,7 +38,10 @@ REPORT_INTERVAL_SECONDS = 5
 def generate_keys(unit_index: int, arguments: argparse.Namespace) -> NDArray[np.uint64]:
     count = arguments.keys_per_unit // 2
     skewed = arguments.rows ** np.random.default_rng(unit_index).random(count) - 1
-    walked = (unit_index * count + np.arange(count)) % arguments.rows
+    walked = unit_index * count + np.arange(count)
+    if walked[-1] >= arguments.rows:
+        walked = np.where(walked < arguments.rows, walked,
+                          walked % (arguments.active_rows or arguments.rows))
     return np.concatenate([skewed.astype(np.uint64), walked.astype(np.uint64)])
 
 
@@ -56,7 +62,9 @@ def check_sums(model_directory: Path, arguments: argparse.Namespace) -> None:
         counts[generate_keys(unit_index, arguments)] += 1
     for part in json.loads((model_directory / "model.json").read_text())["tables"][0]["parts"]:
         records = np.load(model_directory / part["file"])
-        if (records["values"] != counts[records["key"], None]).any():
+        limit = MAX_EXACT_BFLOAT16_SUM if arguments.bfloat16 else np.inf
+        if (np.minimum(records["values"], limit)
+                != np.minimum(counts[records["key"], None], limit)).any():
             sys.exit(f"{part['file']} has wrong sums")
         counts[records["key"]] = 0
     if counts.any():
@@ -68,8 +76,12 @@ def allocate_address() -> str:
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def read_written_bytes(pid: int) -> int:
+    return int(re.findall(r"\nwrite_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text())[0])
+
+
 class LimitedCluster(contextlib.ExitStack):
-    """One coordinator, servers and workers, each with a log in directory. Nothing is restarted."""
+    """One coordinator, servers and workers, each with a log in directory."""
 
     def __init__(self, arguments: argparse.Namespace, directory: Path) -> None:
         super().__init__()
@@ -77,6 +89,7 @@ class LimitedCluster(contextlib.ExitStack):
         self.directory = directory
         self.address = arguments.coordinator
         self.servers: list[subprocess.Popen[bytes]] = []
+        self.killed_servers_bytes = 0  # What they have written.
 
     def start_process(self, name: str, command: list[object],
                       **environment: str) -> subprocess.Popen[bytes]:
@@ -87,8 +100,10 @@ class LimitedCluster(contextlib.ExitStack):
         self.callback(process.kill)
         return process
 
-    def start_server(self, is_limited: bool) -> None:
-        name = f"server-{len(self.servers)}"
+    def start_server(self, is_limited: bool, index: int | None = None) -> None:
+        """Adds a server, or replaces the one at index."""
+        index = len(self.servers) if index is None else index
+        name = f"server-{index}"
         prefix: list[object] = []
         environment = {}
         if is_limited and self.arguments.memory_mib:
@@ -100,18 +115,24 @@ class LimitedCluster(contextlib.ExitStack):
             environment = {"LD_PRELOAD": str(BUILD_DIRECTORY / "libdisk_faults.so"),
                            "JOB_DISK_BYTES": str(self.arguments.disk_mib << 20),
                            "JOB_DISK_IS_DEVICE": "1"}
-        self.servers.append(self.start_process(name, [
+        self.servers[index:index + 1] = [self.start_process(name, [
             *prefix, self.arguments.binary, "server", "--name", name, "--machine", name, "--listen",
-            allocate_address(), "--data-directory", self.directory / name], **environment))
+            allocate_address(), "--data-directory", self.directory / name], **environment)]
+
+    def kill_server(self, index: int) -> None:
+        self.killed_servers_bytes += read_written_bytes(self.servers[index].pid)
+        self.servers[index].kill()
+        self.servers[index].wait()
 
     def start_job(self) -> subprocess.Popen[bytes]:
         for index in range(self.arguments.workers):
             self.start_process(f"worker-{index}", [
                 sys.executable, "-m", "benchmarks.scarce_resources", "--as-worker", *sys.argv[1:]])
+        options = ":wire=bfloat16:storage=bfloat16" if self.arguments.bfloat16 else ""
         return self.start_process("submit", [
             self.arguments.binary, "submit", "--model=custom", "--staleness=3",
-            f"--table=rows:float32:{DIMENSION}:add", "--partitions", PARTITION_COUNT, "--clocks",
-            self.arguments.clocks, "--servers", self.arguments.servers, "--output",
+            f"--table=rows:float32:{DIMENSION}:add{options}", "--partitions", PARTITION_COUNT,
+            "--clocks", self.arguments.clocks, "--servers", self.arguments.servers, "--output",
             self.directory / "out"])
 
     def fetch_status(self) -> Any:
@@ -120,38 +141,57 @@ class LimitedCluster(contextlib.ExitStack):
 
     def count_written_bytes(self) -> int:
         """Exits if a server has."""
-        total_bytes = 0
+        total_bytes = self.killed_servers_bytes
         for index, server in enumerate(self.servers):
             if server.poll() is not None:
                 log = (self.directory / f"server-{index}.log").read_text()
                 sys.exit(f"server-{index} has exited with {server.returncode}:\n{log[-1000:]}")
-            total_bytes += int(re.findall(r"\nwrite_bytes: (\d+)",
-                                          Path(f"/proc/{server.pid}/io").read_text())[0])
+            total_bytes += read_written_bytes(server.pid)
         return total_bytes
 
     def count_evictions(self) -> int:
         return (self.directory / "coordinator.log").read_text().count("is evicted")
 
 
+def describe_rate(difference: NDArray[np.float64], arguments: argparse.Namespace) -> str:
+    """Takes the seconds, committed units and written bytes of an interval."""
+    seconds, unit_count, written_bytes = difference
+    key_count = unit_count * len(np.unique(generate_keys(0, arguments)))
+    pushed_bytes = key_count * DIMENSION * (2 if arguments.bfloat16 else 4)
+    return (f"{key_count / seconds / 1e6:5.2f}M keys/s, "
+            f"{written_bytes / pushed_bytes if key_count else np.nan:4.1f} disk bytes per pushed "
+            "byte")
+
+
 def report_progress(cluster: LimitedCluster, submitter: subprocess.Popen[bytes]) -> None:
     """Returns when submitter has exited."""
-    keys_per_unit = len(np.unique(generate_keys(0, cluster.arguments)))
+    arguments = cluster.arguments
     previous = None
+    full_size_samples = []
     while submitter.poll() is None:
         status = cluster.fetch_status()
-        sample = np.array([time.monotonic(), status["committed_unit_count"] * keys_per_unit,
+        sample = np.array([time.monotonic(), status["committed_unit_count"],
                            cluster.count_written_bytes()])
         if previous is not None and status["phase"] == "running":
-            seconds, key_count, written_bytes = sample - previous
             row_count = sum(server.get("row_count", 0) for server in status["servers"]) // 2
-            amplification = written_bytes / (key_count * 4 * DIMENSION) if key_count else np.nan
             print(f"{row_count * DIMENSION / 1e6:5.0f}M parameters, "
-                  f"{key_count / seconds / 1e6:5.2f}M keys/s, "
-                  f"{amplification:4.1f} disk bytes per pushed byte, "
+                  f"{describe_rate(sample - previous, arguments)}, "
                   f"{cluster.count_evictions()} evictions. {status['wait_reason']}", flush=True)
+            if sample[1] * (arguments.keys_per_unit // 2) >= arguments.rows:
+                full_size_samples.append(sample)
         previous = sample
+        if len(full_size_samples) > 1 and arguments.faults:
+            seconds, unit_count, _ = full_size_samples[-1] - full_size_samples[0]
+            if seconds >= arguments.steady_seconds:
+                print("before the faults:", describe_rate(sample - full_size_samples[0], arguments))
+                while arguments.faults:
+                    measure_fault(cluster, arguments.faults.pop(0), unit_count / seconds)
+                full_size_samples.clear()
         with contextlib.suppress(subprocess.TimeoutExpired):
             submitter.wait(REPORT_INTERVAL_SECONDS)
+    if len(full_size_samples) > 1:
+        print("at full size:",
+              describe_rate(full_size_samples[-1] - full_size_samples[0], arguments), flush=True)
 
 
 def run_job(cluster: LimitedCluster) -> None:
@@ -184,6 +224,12 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=BUILD_DIRECTORY / "spotps")
     parser.add_argument("--coordinator", default="127.0.0.1:7401", metavar="HOST:PORT")
     parser.add_argument("--rows", type=int, default=4_000_000)
+    parser.add_argument("--active-rows", type=int, help="the default is --rows")
+    parser.add_argument("--bfloat16", action="store_true",
+                        help=f"stores and sends 16-bit values; sums above {MAX_EXACT_BFLOAT16_SUM} "
+                        "are not checked")
+    parser.add_argument("--faults", nargs="+", choices=FAULTS, default=[])
+    parser.add_argument("--steady-seconds", type=float, default=15)
     parser.add_argument("--keys-per-unit", type=int, default=10_000)
     parser.add_argument("--clocks", type=int, default=150)
     parser.add_argument("--disk-mib", type=int, help="the size of each server's disk")
