@@ -72,7 +72,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--dimension", type=int, default=1)
     parser.add_argument("--keys-per-unit", type=int, default=KEYS_PER_UNIT,
                         choices=[100, 1000, 5000, KEYS_PER_UNIT])
-    parser.add_argument("--wire", choices=["float32", "bfloat16"], default="float32")
+    parser.add_argument("--wire", choices=["float32", "bfloat16", "int8", "int4"],
+                        default="float32")
     parser.add_argument("--units", type=int, help="default: 24,000 / dimension ** 0.25")
     parser.add_argument("--pipeline-depth", type=int, default=2, help="pulls in flight per worker")
     return parser.parse_known_args()

@@ -160,8 +160,17 @@ class RowBenchmark {
 
   protocol::Slice make_slice(protocol::Operation operation,
                              const std::vector<uint64_t>& keys) const {
-    const auto values = std::span(values_).first(keys.size() * layout_.push_bytes);
-    return protocol::decode_slices(protocol::encode_slice(0, 0, operation, keys, values))->front();
+    const bool is_read = protocol::is_read(operation);
+    const uint32_t bit_count = is_read ? layout_.pull_bit_count : layout_.push_bit_count;
+    size_t row_bytes = layout_.push_bytes;
+    if (bit_count != 0) {
+      operation =
+          is_read ? protocol::Operation::kReadQuantized : protocol::Operation::kUpdateQuantized;
+      row_bytes = layout_.get_quantized_updates(bit_count).get_row_bytes();
+    }
+    const auto values = std::span(values_).first(keys.size() * row_bytes);
+    return protocol::decode_slices(protocol::encode_slice(0, 0, operation, keys, values, bit_count))
+        ->front();
   }
 
   const Arguments& arguments_;

@@ -165,7 +165,7 @@ class Unit {
   Status update_pulled(const PendingPull& pull, std::span<const float> values);
   Status update_pulled(const PendingPull& pull, std::span<const int64_t> values);
 
-  // Like update for distinct keys of a table with muon or adam, but sends bit_count bits, from 2 to
+  // Like update for distinct keys of a float32 table, but sends bit_count bits, from 2 to
   // 8, for each value. 64 consecutive values share a scale that covers the largest of them. Values
   // are rounded at random without bias, and zero stays zero.
   Status update_quantized(TableId table, std::span<const uint64_t> keys,

@@ -2,7 +2,6 @@
 
 #include "protocol/quantized_rows.h"
 #include "protocol/table_spec.h"
-#include "protocol/window_state.h"
 
 namespace spotps::client {
 namespace {
@@ -49,14 +48,11 @@ Status JobLayout::check_table(TableId table) const {
 Status JobLayout::check_quantization(TableId table, uint32_t bit_count) const {
   RETURN_IF_ERROR(check_table(table));
   const TableInfo& table_info = info.tables[table];
-  if (protocol::is_quantized_bit_count(bit_count) &&
-      protocol::is_windowed(*protocol::parse_optimizer_name(table_info.optimizer))) {
+  if (protocol::is_quantized_bit_count(bit_count) && table_info.value_type == ValueType::kFloat32)
     return {};
-  }
   return make_error(ErrorCode::kInvalidArgument,
-                    "bit_count is {} for table \"{}\" with optimizer {}; expected 2 to 8, and a "
-                    "windowed optimizer such as muon or adam",
-                    bit_count, table_info.name, table_info.optimizer);
+                    "bit_count is {} for table \"{}\" of type {}; expected 2 to 8, and float32",
+                    bit_count, table_info.name, get_type_name(table_info.value_type));
 }
 
 Status JobLayout::check_values(TableId table, ValueType value_type, size_t key_count,

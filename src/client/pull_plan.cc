@@ -9,6 +9,10 @@ Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
                                   std::span<const uint64_t> keys, protocol::Operation operation,
                                   uint32_t bit_count) {
   RETURN_IF_ERROR(layout.check_table(table));
+  if (operation == protocol::Operation::kRead && layout.rows[table].pull_bit_count != 0) {
+    operation = protocol::Operation::kReadQuantized;
+    bit_count = layout.rows[table].pull_bit_count;
+  }
   if (bit_count != 0) RETURN_IF_ERROR(layout.check_quantization(table, bit_count));
   const size_t max_key_count =
       kMaxRequestBytes / (sizeof(uint64_t) + layout.rows[table].pull_bytes);
@@ -41,13 +45,9 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
   const auto replies = std::span(pulled.values).subspan(first_read_index);
   if constexpr (std::is_same_v<Value, float>) {
     if (bit_count_ != 0) {
-      const size_t row_bytes = protocol::get_quantized_row_bytes(row.dimension, bit_count_);
       partition_.get_slices().decode_replies(replies, [&](RowRange<const std::byte> range) {
-        for (const size_t index : partition_.get_indexes(range)) {
-          protocol::decode_quantized_row(range.rows, bit_count_,
-                                         values.subspan(index * row.dimension, row.dimension));
-          range.rows += row_bytes;
-        }
+        scatter_quantized_rows(row.get_quantized_reads(bit_count_), range.rows,
+                               partition_.get_indexes(range), values.data());
       });
       return {};
     }

@@ -11,7 +11,8 @@ namespace spotps::client {
 // Encodes the requests of one pull and decodes its answer. The layout must outlive it.
 class PullPlan {
  public:
-  // operation is kRead, kReadExported, or kReadQuantized with a bit_count.
+  // operation is kRead, kReadExported, or kReadQuantized with a bit_count. kRead takes the
+  // table's wire format.
   static Result<PullPlan> create(const JobLayout& layout, TableId table,
                                  std::span<const uint64_t> keys,
                                  protocol::Operation operation = protocol::Operation::kRead,

@@ -1,6 +1,7 @@
 #include "client/row_copy.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/bfloat16.h"
@@ -51,6 +52,21 @@ void for_each_row(const std::byte* array, std::span<const uint32_t> indexes, siz
   for (; row < indexes.size(); ++row) process_row(row);
 }
 
+// Calls process_batch(index of its first row, its rows) for the rows indexes[i] of array.
+template <typename Float, typename ProcessBatch>
+void for_each_batch(const protocol::QuantizedRows& format, Float* array,
+                    std::span<const uint32_t> indexes, ProcessBatch process_batch) {
+  const size_t stride = format.value_count + (format.has_count ? 1 : 0);
+  std::array<Float*, 16> rows;
+  for_each_row(reinterpret_cast<const std::byte*>(array), indexes, stride * sizeof(float),
+               [&](size_t row) {
+                 const size_t offset = row % rows.size();
+                 rows[offset] = array + indexes[row] * stride;
+                 if (offset + 1 == rows.size() || row + 1 == indexes.size())
+                   process_batch(row - offset, std::span(rows).first(offset + 1));
+               });
+}
+
 SPOTPS_VECTORIZED
 void encode_bfloat16_values(std::span<const float> values, uint16_t* target) {
   for (size_t index = 0; index < values.size(); ++index) {
@@ -95,6 +111,23 @@ std::span<float> RowCopier::reserve_floats(size_t row_count) {
   const size_t value_count = is_bfloat16_ ? row_count * array_row_bytes_ / sizeof(float) : 0;
   if (floats_.size() < value_count) floats_.resize(value_count);
   return std::span(floats_).first(value_count);
+}
+
+void gather_quantized_rows(const protocol::QuantizedRows& format, const float* array,
+                           std::span<const uint32_t> indexes, uint64_t first_seed,
+                           std::byte* wire_rows) {
+  const size_t row_bytes = format.get_row_bytes();
+  for_each_batch(format, array, indexes, [&](size_t first_row, std::span<const float*> rows) {
+    format.encode_rows(rows, first_seed + first_row, wire_rows + first_row * row_bytes);
+  });
+}
+
+void scatter_quantized_rows(const protocol::QuantizedRows& format, const std::byte* wire_rows,
+                            std::span<const uint32_t> indexes, float* array) {
+  const size_t row_bytes = format.get_row_bytes();
+  for_each_batch(format, array, indexes, [&](size_t first_row, std::span<float*> rows) {
+    format.decode_rows(wire_rows + first_row * row_bytes, rows);
+  });
 }
 
 }  // namespace spotps::client

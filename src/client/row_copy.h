@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "protocol/quantized_rows.h"
+
 namespace spotps::client {
 
 // Copies rows between a caller's array and the wire format. Rows may be unaligned.
@@ -29,5 +31,12 @@ class RowCopier {
   const bool is_bfloat16_;
   std::vector<float> floats_;  // The rows of one call, which stay in the cache for the conversion.
 };
+
+// The same for quantized wire rows. Row i is rounded stochastically with the seed first_seed + i.
+void gather_quantized_rows(const protocol::QuantizedRows& format, const float* array,
+                           std::span<const uint32_t> indexes, uint64_t first_seed,
+                           std::byte* wire_rows);
+void scatter_quantized_rows(const protocol::QuantizedRows& format, const std::byte* wire_rows,
+                            std::span<const uint32_t> indexes, float* array);
 
 }  // namespace spotps::client

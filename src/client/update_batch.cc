@@ -28,6 +28,7 @@ constexpr std::array kWriteOrder = {
 
 constexpr int32_t kMaxFloat32Bits = 0x7f7fffff;
 constexpr int32_t kMaxBfloat16Bits = 0x7f7f7fff;  // A larger float32 rounds to infinity.
+constexpr auto kMaxQuantizedBits = std::bit_cast<int32_t>(protocol::kMaxQuantizedMagnitude);
 
 int32_t get_magnitude_bits(float value) { return std::bit_cast<int32_t>(value) & 0x7fffffff; }
 
@@ -52,8 +53,11 @@ Status check_magnitudes(const JobLayout& layout, TableId table, std::span<const 
 }
 
 Status check_finite(const JobLayout& layout, TableId table, std::span<const float> values) {
-  const bool is_float32 = layout.rows[table].wire_value_bytes == sizeof(float);
-  return check_magnitudes(layout, table, values, is_float32 ? kMaxFloat32Bits : kMaxBfloat16Bits);
+  const protocol::RowLayout& row = layout.rows[table];
+  return check_magnitudes(layout, table, values,
+                          row.push_bit_count != 0                 ? kMaxQuantizedBits
+                          : row.wire_value_bytes == sizeof(float) ? kMaxFloat32Bits
+                                                                  : kMaxBfloat16Bits);
 }
 
 Status check_finite(const JobLayout&, TableId, std::span<const int64_t>) { return {}; }
@@ -102,36 +106,20 @@ Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Val
 }
 
 Status UpdateBatch::add_quantized_updates(TableId table, std::span<const uint64_t> keys,
-                                          std::span<const float> values, uint32_t bit_count,
-                                          uint64_t seed) {
+                                          std::span<const float> values, uint32_t bit_count) {
   RETURN_IF_ERROR(layout_->check_quantization(table, bit_count));
   RETURN_IF_ERROR(layout_->check_values(table, ValueType::kFloat32, keys.size(), values.size(),
                                         /*is_update=*/true));
-  const size_t dimension = layout_->rows[table].dimension;
-  const size_t row_bytes = protocol::get_quantized_row_bytes(dimension, bit_count);
-  const size_t request_bytes = keys.size() * (sizeof(uint64_t) + row_bytes);
-  RETURN_IF_ERROR(check_request_size(request_bytes));
-  RETURN_IF_ERROR(check_magnitudes(*layout_, table, values,
-                                   get_magnitude_bits(protocol::kMaxQuantizedMagnitude)));
+  const size_t row_bytes = layout_->rows[table].get_quantized_updates(bit_count).get_row_bytes();
+  RETURN_IF_ERROR(check_request_size(keys.size() * (sizeof(uint64_t) + row_bytes)));
+  RETURN_IF_ERROR(check_magnitudes(*layout_, table, values, kMaxQuantizedBits));
   const KeyPartition partition(table, keys, layout_->shard_count, row_bytes);
   if (partition.has_duplicates()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a quantized update of table \"{}\" repeats a key; expected distinct keys",
                       layout_->info.tables[table].name);
   }
-  const uint64_t call_seed = base::mix64(seed + encoded_rows_.size());
-  const auto write_rows = [&](RowRange<std::byte> range) {
-    for (const size_t index : partition.get_indexes(range)) {
-      protocol::quantize_row_stochastically(values.subspan(index * dimension, dimension), bit_count,
-                                            call_seed + keys[index], range.rows);
-      range.rows += row_bytes;
-    }
-  };
-  const BlockFormat format = {.operation = protocol::Operation::kUpdateQuantized,
-                              .row_bytes = row_bytes,
-                              .bit_count = static_cast<uint8_t>(bit_count)};
-  encoded_rows_.push_back({table, format.operation, request_bytes,
-                           partition.get_slices().encode_writes({&format, 1}, write_rows)});
+  encode_quantized_rows(partition, protocol::Operation::kUpdateQuantized, bit_count, values);
   return {};
 }
 
@@ -237,6 +225,12 @@ Status UpdateBatch::sum_rows(TableId table, UnsummedRows<Value>& rows) const {
 template <typename Value>
 void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values) {
   const protocol::RowLayout& row = layout_->rows[partition.get_table()];
+  if constexpr (std::is_same_v<Value, float>) {
+    if (row.push_bit_count != 0) {
+      return encode_quantized_rows(partition, protocol::Operation::kUpdate, row.push_bit_count,
+                                   values);
+    }
+  }
   encode_rows(partition, protocol::Operation::kUpdate, row.push_bytes,
               /*is_bfloat16=*/row.wire_value_bytes != sizeof(Value), std::as_bytes(values));
 }
@@ -270,6 +264,24 @@ void UpdateBatch::encode_rows(const KeyPartition& partition, protocol::Operation
   const BlockFormat format = {operation, wire_row_bytes};
   encoded_rows_.push_back({partition.get_table(), operation,
                            partition.get_key_count() * (sizeof(uint64_t) + wire_row_bytes),
+                           partition.get_slices().encode_writes({&format, 1}, write_rows)});
+}
+
+void UpdateBatch::encode_quantized_rows(const KeyPartition& partition,
+                                        protocol::Operation operation, uint32_t bit_count,
+                                        std::span<const float> values) {
+  const protocol::QuantizedRows rows =
+      layout_->rows[partition.get_table()].get_quantized_updates(bit_count);
+  const uint64_t first_seed = base::mix64(rounding_seed_ + encoded_rows_.size());
+  const auto write_rows = [&](RowRange<std::byte> range) {
+    gather_quantized_rows(rows, values.data(), partition.get_indexes(range),
+                          first_seed + range.first_key_index, range.rows);
+  };
+  const BlockFormat format = {.operation = protocol::Operation::kUpdateQuantized,
+                              .row_bytes = rows.get_row_bytes(),
+                              .bit_count = static_cast<uint8_t>(bit_count)};
+  encoded_rows_.push_back({partition.get_table(), operation,
+                           partition.get_key_count() * (sizeof(uint64_t) + format.row_bytes),
                            partition.get_slices().encode_writes({&format, 1}, write_rows)});
 }
 

@@ -15,7 +15,9 @@ namespace spotps::client {
 // that fails buffers nothing. The layout must outlive it.
 class UpdateBatch {
  public:
-  explicit UpdateBatch(const JobLayout& layout) : layout_(&layout) {}
+  // rounding_seed decides how quantized values are rounded, and should differ between units.
+  explicit UpdateBatch(const JobLayout& layout, uint64_t rounding_seed = 0)
+      : layout_(&layout), rounding_seed_(rounding_seed) {}
 
   template <typename Value>
   Status add_updates(TableId table, std::span<const uint64_t> keys, std::span<const Value> values);
@@ -29,7 +31,7 @@ class UpdateBatch {
 
   // See Unit::update_quantized. seed decides the rounding.
   Status add_quantized_updates(TableId table, std::span<const uint64_t> keys,
-                               std::span<const float> values, uint32_t bit_count, uint64_t seed);
+                               std::span<const float> values, uint32_t bit_count);
 
   // Takes the result of KeySlices::encode_writes as the table's only update.
   Status add_encoded_updates(TableId table, std::vector<base::Buffer> slices);
@@ -86,9 +88,13 @@ class UpdateBatch {
                           std::span<const uint64_t> keys, std::span<const std::byte> rows);
   void encode_rows(const KeyPartition& partition, protocol::Operation operation,
                    uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows);
+  // operation is only that of the EncodedRows.
+  void encode_quantized_rows(const KeyPartition& partition, protocol::Operation operation,
+                             uint32_t bit_count, std::span<const float> values);
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;
+  uint64_t rounding_seed_;
   std::map<TableId, std::variant<UnsummedRows<float>, UnsummedRows<int64_t>>> unsummed_rows_;
   std::map<std::pair<TableId, protocol::Operation>, AssignedRows> assigned_rows_;
   std::map<TableId, UnsummedRows<float>> renewed_rows_;

@@ -12,6 +12,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 
 namespace spotps::protocol {
@@ -45,5 +46,23 @@ void add_quantized_row(const std::byte* row, uint32_t bit_count, std::span<float
 
 // Returns whether every code would decode to a finite value.
 bool is_quantized_row_finite(const std::byte* row, uint32_t bit_count, size_t value_count);
+
+// Consecutive wire rows. These functions are several times faster than those above for short rows.
+struct QuantizedRows {
+  size_t get_row_bytes() const {
+    return get_quantized_row_bytes(value_count, bit_count) + (has_count ? sizeof(uint16_t) : 0);
+  }
+
+  // Rounds row i to nearest, or stochastically with the seed first_seed + i.
+  void encode_rows(std::span<const float* const> rows, std::optional<uint64_t> first_seed,
+                   std::byte* wire_rows) const;
+  void decode_rows(const std::byte* wire_rows, std::span<float* const> rows) const;
+  bool are_rows_finite(std::span<const std::byte> wire_rows) const;
+
+  size_t value_count = 0;
+  uint32_t bit_count = 0;
+  // Each row ends with one more value, which travels as bfloat16: the count for admission.
+  bool has_count = false;
+};
 
 }  // namespace spotps::protocol

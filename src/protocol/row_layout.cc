@@ -58,6 +58,8 @@ RowLayout make_row_layout(const pb::TableSpec& spec) {
   layout.push_dimension = layout.dimension + (has_admission ? 1 : 0);
   layout.pull_bytes = layout.dimension * layout.wire_value_bytes;
   layout.push_bytes = layout.push_dimension * layout.wire_value_bytes;
+  layout.pull_bit_count = spec.pull_bit_count();
+  layout.push_bit_count = spec.push_bit_count();
   return layout;
 }
 

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/errors.h"
+#include "protocol/quantized_rows.h"
 #include "protocol/table.pb.h"
 
 namespace spotps::protocol {
@@ -35,6 +36,15 @@ struct RowLayout {
   uint32_t push_dimension = 0;
   uint32_t pull_bytes = 0;  // For each key.
   uint32_t push_bytes = 0;  // For each key.
+
+  // If not 0, clients use Operation::kReadQuantized and kUpdateQuantized instead.
+  uint32_t pull_bit_count = 0;
+  uint32_t push_bit_count = 0;
+
+  QuantizedRows get_quantized_reads(uint32_t bit_count) const { return {dimension, bit_count}; }
+  QuantizedRows get_quantized_updates(uint32_t bit_count) const {
+    return {dimension, bit_count, /*has_count=*/push_dimension > dimension};
+  }
 };
 
 inline RowMetadata read_row_metadata(const RowLayout& layout, const std::byte* row) {

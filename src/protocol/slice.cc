@@ -199,9 +199,9 @@ struct KeyRestorer {
     ASSIGN_OR_RETURN(const std::byte* const header_bytes, take_bytes(sizeof(SliceHeader)));
     const auto header = load_value<SliceHeader>(header_bytes);
     BlockList pulled;
-    for (const Slice& slice :
-         std::ranges::equal_range(pulled_slices, ShardId{header.shard}, {}, &Slice::shard)) {
-      pulled.insert(pulled.end(), slice.blocks.begin(), slice.blocks.end());
+    for (auto slice = std::ranges::lower_bound(pulled_slices, header.shard, {}, &Slice::shard);
+         slice != pulled_slices.end() && slice->shard == header.shard; ++slice) {
+      pulled.insert(pulled.end(), slice->blocks.begin(), slice->blocks.end());
     }
     for (size_t size = sizeof(SliceHeader); size < header.size;) {
       ASSIGN_OR_RETURN(const BlockHeader block, decode_block_header(input));
@@ -367,7 +367,8 @@ base::Buffer merge_slices(ShardId shard, std::span<const base::Buffer> slices) {
 }
 
 base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
-                          std::span<const uint64_t> keys, std::span<const std::byte> values) {
+                          std::span<const uint64_t> keys, std::span<const std::byte> values,
+                          uint8_t bit_count) {
   std::vector<uint32_t> order(keys.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](uint32_t index) { return hash_key(keys[index]); });
@@ -380,7 +381,8 @@ base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
                            .key_count = static_cast<uint32_t>(keys.size()),
                            .row_bytes = static_cast<uint32_t>(row_bytes),
                            .operation = operation,
-                           .extra_bit_count = count_extra_bits(hashes)};
+                           .extra_bit_count = count_extra_bits(hashes),
+                           .bit_count = bit_count};
   SliceWriter writer(shard, {&header, 1});
   writer.write_hashes(0, hashes);
   std::byte* output = writer.get_values(0);

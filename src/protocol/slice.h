@@ -165,7 +165,8 @@ base::Buffer merge_slices(ShardId shard, std::span<const base::Buffer> slices);
 // Returns a checksummed slice of one block, with row_bytes = values.size() / keys.size(). It sorts
 // the keys and their rows by hash.
 base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
-                          std::span<const uint64_t> keys, std::span<const std::byte> values = {});
+                          std::span<const uint64_t> keys, std::span<const std::byte> values = {},
+                          uint8_t bit_count = 0);
 
 // Requires a well-formed slice.
 absl::InlinedVector<BlockHeader, 4> list_block_headers(const base::Buffer& slice);

@@ -42,6 +42,17 @@ const OptimizerDescription* find_optimizer(pb::OptimizerKind kind) {
   return match == kOptimizers.end() ? nullptr : match;
 }
 
+struct WireFormat {
+  std::string_view name;
+  bool is_bfloat16 = false;
+  uint32_t pull_bit_count = 0;
+  uint32_t push_bit_count = 0;
+};
+
+// The rounding errors of updates average out, unlike those of pulled values.
+constexpr auto kWireFormats = std::to_array<WireFormat>(
+    {{"float32"}, {"bfloat16", true}, {"int8", false, 8, 8}, {"int4", false, 8, 4}});
+
 struct Hyperparameter {
   std::string_view name;
   float (pb::ColumnGroup::*get)() const;
@@ -171,6 +182,12 @@ Status validate_fields(const pb::TableSpec& spec) {
     if (spec.admission_count() > 1) return reject("admission_count requires type float32");
     if (spec.has_intercept()) return reject("an intercept requires type float32");
   }
+  for (const uint32_t bit_count : {spec.pull_bit_count(), spec.push_bit_count()}) {
+    if (bit_count != 0 && (!is_quantized_bit_count(bit_count) || spec.value_type() == pb::INT64)) {
+      return reject("wire has {} bits for each value; expected 2 to 8, and type float32",
+                    bit_count);
+    }
+  }
   if (spec.bfloat16_storage() &&
       (spec.value_type() == pb::INT64 || is_windowed(spec.optimizer()))) {
     return reject(
@@ -192,14 +209,22 @@ pb::ColumnGroup make_default_group(const pb::TableSpec& spec) {
   return group;
 }
 
+Status apply_wire_format(std::string_view name, pb::TableSpec& spec) {
+  const auto* const format = std::ranges::find(kWireFormats, name, &WireFormat::name);
+  if (format == kWireFormats.end()) {
+    return reject("wire is \"{}\"; expected float32, bfloat16, int8 or int4", name);
+  }
+  spec.set_bfloat16_wire(format->is_bfloat16);
+  spec.set_pull_bit_count(format->pull_bit_count);
+  spec.set_push_bit_count(format->push_bit_count);
+  return {};
+}
+
 Status apply_option(const std::string& option, pb::TableSpec& spec) {
   const std::pair<std::string, std::string> name_and_value =
       absl::StrSplit(option, absl::MaxSplits('=', 1));
   const auto& [name, value] = name_and_value;
-  if (option == "wire=bfloat16") {
-    spec.set_bfloat16_wire(true);
-    return {};
-  }
+  if (name == "wire") return apply_wire_format(value, spec);
   if (option == "storage=bfloat16") {
     spec.set_bfloat16_storage(true);
     return {};
@@ -223,8 +248,7 @@ Status apply_option(const std::string& option, pb::TableSpec& spec) {
   }
   return reject(
       "option \"{}\" is unknown; expected learning_rate, initial_accumulator, damping, l1, l2, "
-      "weight_decay, initial_stddev, admission_count, expiry_runs, wire=bfloat16 or "
-      "storage=bfloat16",
+      "weight_decay, initial_stddev, admission_count, expiry_runs, wire or storage=bfloat16",
       option);
 }
 

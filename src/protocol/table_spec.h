@@ -17,7 +17,7 @@ Status validate_table_spec(const pb::TableSpec& spec);
 
 // Parses NAME:TYPE:DIMENSION:OPTIMIZER[:OPTION=VALUE]... into a valid spec. The options are
 // learning_rate, initial_accumulator, damping, l1, l2, weight_decay, initial_stddev,
-// admission_count, expiry_runs and wire=bfloat16.
+// admission_count, expiry_runs, wire and storage.
 Result<pb::TableSpec> parse_table_spec(std::string_view text);
 
 // The names are add, sgd, adagrad, damped-adagrad, ftrl, muon and adam.

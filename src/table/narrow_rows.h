@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "protocol/row_layout.h"
 
@@ -19,5 +20,14 @@ void widen_row(const protocol::RowLayout& layout, const std::byte* narrow_row, s
 // exactly.
 void narrow_row(const protocol::RowLayout& layout, const std::byte* row, uint64_t random_seed,
                 std::byte* narrow_row);
+
+// Widens narrow_rows[i] to rows[i], or sets rows[i] to nullptr if it is absent. The rows follow
+// each other in buffer.
+void widen_rows(const protocol::RowLayout& layout, std::span<std::byte* const> narrow_rows,
+                std::byte* buffer, std::byte** rows);
+
+// Narrows rows[i] to narrow_rows[i], with the random_seed seed ^ hashes[i].
+void narrow_rows(const protocol::RowLayout& layout, std::span<std::byte* const> rows, uint64_t seed,
+                 const uint64_t* hashes, std::byte* const* narrow_rows);
 
 }  // namespace spotps::table

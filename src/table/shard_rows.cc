@@ -1,5 +1,7 @@
 #include "table/shard_rows.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -50,26 +52,23 @@ class WideRows {
   WideRows(const protocol::RowLayout& layout, size_t row_count)
       : layout_(layout),
         batch_size_(std::min(std::max<size_t>(kMaxBatchBytes / layout.row_bytes, 1), row_count)),
-        buffer_(batch_size_ * layout.row_bytes) {}
+        buffer_(batch_size_ * layout.row_bytes / sizeof(float)) {}
 
   size_t get_batch_size() const { return batch_size_; }
 
   // Takes at most get_batch_size rows. An absent row stays nullptr.
   std::span<std::byte* const> widen_rows(std::span<std::byte* const> narrow_rows) {
-    for (size_t index = 0; index < narrow_rows.size(); ++index) {
-      rows_[index] =
-          narrow_rows[index] == nullptr ? nullptr : buffer_.data() + index * layout_.row_bytes;
-      if (rows_[index] != nullptr) widen_row(layout_, narrow_rows[index], rows_[index]);
-    }
+    table::widen_rows(layout_, narrow_rows, reinterpret_cast<std::byte*>(buffer_.data()),
+                      rows_.data());
     return {rows_.data(), narrow_rows.size()};
   }
 
  private:
-  static constexpr size_t kMaxBatchBytes = size_t{64} << 10;
+  static constexpr size_t kMaxBatchBytes = size_t{8} << 10;
 
   const protocol::RowLayout& layout_;
   const size_t batch_size_;
-  const base::Buffer buffer_;
+  absl::FixedArray<float, kMaxBatchBytes / sizeof(float)> buffer_;
   std::array<std::byte*, RowTable::kMaxBatchSize> rows_;
 };
 
@@ -187,10 +186,7 @@ void ShardRows::modify_wide_rows(uint32_t table, std::span<const uint64_t> hashe
                           wide.widen_rows(batch.rows.subspan(offset, count)),
                           {new_indexes.data(), new_count}};
       modify_batch(part);
-      for (size_t index = 0; index < count; ++index) {
-        narrow_row(layout, part.rows[index], table_seed ^ part.hashes[index],
-                   batch.rows[offset + index]);
-      }
+      narrow_rows(layout, part.rows, table_seed, part.hashes.data(), &batch.rows[offset]);
     }
   });
 }

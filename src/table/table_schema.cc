@@ -55,21 +55,16 @@ Status validate_counts(const protocol::Block& block, const std::string& table_na
 }
 
 // Operation::kUpdateQuantized.
-Status validate_quantized_rows(const protocol::Block& block, size_t dimension,
+Status validate_quantized_rows(const protocol::Block& block, const protocol::RowLayout& layout,
                                const std::string& table_name) {
-  const size_t row_bytes = protocol::get_quantized_row_bytes(dimension, block.bit_count);
-  if (block.row_bytes != row_bytes) {
+  const protocol::QuantizedRows format = layout.get_quantized_updates(block.bit_count);
+  if (block.row_bytes != format.get_row_bytes()) {
     return make_error(ErrorCode::kInvalidArgument, "row_bytes of table {} is {}; expected {}",
-                      table_name, block.row_bytes, row_bytes);
+                      table_name, block.row_bytes, format.get_row_bytes());
   }
-  for (size_t index = 0; index < block.key_count; ++index) {
-    if (protocol::is_quantized_row_finite(block.values + index * row_bytes, block.bit_count,
-                                          dimension))
-      continue;
-    return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains NaN or infinity",
-                      table_name);
-  }
-  return {};
+  if (format.are_rows_finite(block.get_values())) return {};
+  return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains NaN or infinity",
+                    table_name);
 }
 
 // Operation::kAssignValues.
@@ -93,6 +88,8 @@ TableSchema::TableSchema(const pb::JobSpec& spec)
   for (const pb::TableSpec& table : spec.tables()) {
     table_names_.push_back(table.name());
     has_windowed_table_ |= protocol::is_windowed(table.optimizer());
+    quantized_kernels_.push_back(
+        std::make_unique<QuantizedKernel>(table, spec.seed(), kernels_.size(), rule_version_));
     kernels_.push_back(make_row_kernel(table, spec.seed(), kernels_.size(), rule_version_));
     compact_kernels_.push_back(table.blends_updates()
                                    ? std::make_unique<CompactKernel>(table, *kernels_.back())
@@ -151,6 +148,9 @@ void TableSchema::read_rows(const protocol::Block& block, size_t first_index,
   std::byte* const output = block_reply + first_index * reply_bytes;
   if (protocol::is_compact(block.operation)) {
     return compact_kernels_[block.table]->read_rows(block, hashes, rows, output);
+  }
+  if (protocol::is_quantized(block.operation) && find_window_optimizer(block.table) == nullptr) {
+    return quantized_kernels_[block.table]->read_rows(block.bit_count, hashes, rows, output);
   }
   if (protocol::is_quantized(block.operation)) {
     const RowKernel& kernel = get_kernel(block.table);
@@ -213,6 +213,10 @@ void TableSchema::apply_updates(const protocol::Block& block, size_t first_index
     return;
   }
   const WindowOptimizer* const window_optimizer = find_window_optimizer(block.table);
+  if (window_optimizer == nullptr && protocol::is_quantized(block.operation)) {
+    return quantized_kernels_[block.table]->apply_updates(block.bit_count, rows, updates,
+                                                          staleness_fraction, admission_epoch);
+  }
   if (window_optimizer == nullptr) {
     return get_kernel(block.table)
         .apply_updates(rows, updates, staleness_fraction, admission_epoch);
@@ -238,11 +242,11 @@ Status TableSchema::validate_table(const protocol::Block& block) const {
                       table_names_[block.table], static_cast<int>(block.operation));
   }
   if (protocol::is_quantized(block.operation) &&
-      (find_window_optimizer(block.table) == nullptr ||
+      (table_specs_[block.table].value_type() != pb::FLOAT32 ||
        !protocol::is_quantized_bit_count(block.bit_count))) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "a quantized block of table {} has bit_count {}; expected 2 to 8, and a windowed optimizer",
+        "a quantized block of table {} has bit_count {}; expected 2 to 8, and type float32",
         table_names_[block.table], block.bit_count);
   }
   return {};
@@ -261,7 +265,7 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
   if (block.operation == protocol::Operation::kAssignValues) return validate_assigned_values(block);
   if (block.operation == protocol::Operation::kRenew) return validate_counts(block, name);
   if (protocol::is_quantized(block.operation)) {
-    return validate_quantized_rows(block, kernel.get_layout().dimension, name);
+    return validate_quantized_rows(block, kernel.get_layout(), name);
   }
   const bool is_update = !protocol::is_assignment(block.operation);
   const protocol::RowLayout& layout = kernel.get_layout();

@@ -6,6 +6,7 @@
 #include "protocol/job.pb.h"
 #include "protocol/slice.h"
 #include "table/compact_kernel.h"
+#include "table/quantized_kernel.h"
 #include "table/row_kernel.h"
 #include "table/window_optimizer.h"
 
@@ -68,6 +69,7 @@ class TableSchema {
   std::vector<pb::TableSpec> table_specs_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;
   std::vector<std::unique_ptr<CompactKernel>> compact_kernels_;  // nullptr without blends_updates.
+  std::vector<std::unique_ptr<QuantizedKernel>> quantized_kernels_;
   std::vector<std::unique_ptr<WindowOptimizer>> window_optimizers_;
 };
 

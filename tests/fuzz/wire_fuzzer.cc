@@ -10,7 +10,6 @@
 
 #include "net/framing.h"
 #include "protocol/compact_rows.h"
-#include "protocol/quantized_rows.h"
 #include "protocol/slice.h"
 #include "unit/server/server_fixture.h"
 
@@ -23,7 +22,8 @@ constexpr std::array kTables = {"sums:int64:1:add",
                                 "sparse:float32:1:ftrl:l1=0.1:expiry_runs=2",
                                 "wide:float32:17:adagrad",
                                 "plain:float32:2:sgd",
-                                "factors:float32:1:adagrad"};
+                                "factors:float32:1:adagrad",
+                                "embeddings:float32:16:rowwise-adagrad:storage=bfloat16"};
 
 // Yields zeros after the end of the input.
 class InputReader {
@@ -201,7 +201,7 @@ class FuzzedServer : public server::ServerFixture {
       }
       if (header.operation == protocol::Operation::kRenew) header.row_bytes = sizeof(float);
       if (protocol::is_quantized_bit_count(header.bit_count)) {
-        header.row_bytes = protocol::get_quantized_row_bytes(layout.dimension, header.bit_count);
+        header.row_bytes = layout.get_quantized_updates(header.bit_count).get_row_bytes();
       }
       if (protocol::is_read(header.operation)) header.row_bytes = 0;
     }

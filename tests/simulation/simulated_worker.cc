@@ -21,10 +21,8 @@ void add_window_updates(const client::JobLayout& layout, protocol::AttemptId att
   const WindowRow marker = make_window_marker(attempt_id);
   std::vector<float> markers(marker.begin(), marker.end());
   markers.insert(markers.end(), marker.begin(), marker.end());
-  SPOTPS_CHECK(batch
-                   .add_quantized_updates(kExactWindowTable, keys, markers, kWindowMarkerBitCount,
-                                          attempt_id)
-                   .ok());
+  SPOTPS_CHECK(
+      batch.add_quantized_updates(kExactWindowTable, keys, markers, kWindowMarkerBitCount).ok());
 }
 
 }  // namespace

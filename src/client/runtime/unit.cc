@@ -229,10 +229,7 @@ Status Unit::update_pulled(const PendingPull& pull, std::span<const int64_t> val
 Status Unit::update_quantized(TableId table, std::span<const uint64_t> keys,
                               std::span<const float> values, uint32_t bit_count) {
   RETURN_IF_ERROR(check_open(*state_));
-  // Every attempt at a unit rounds alike, so a sequential job is reproducible.
-  const uint64_t job_seed = base::mix64(state_->runtime->get_layout().info.seed);
-  const uint64_t seed = base::mix64(base::mix64(job_seed + get_clock()) + get_partition());
-  return state_->updates.add_quantized_updates(table, keys, values, bit_count, seed);
+  return state_->updates.add_quantized_updates(table, keys, values, bit_count);
 }
 
 Status Unit::assign(TableId table, std::span<const uint64_t> keys,

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "base/hash.h"
 #include "client/occurrence_counter.h"
 #include "client/pull_plan.h"
 #include "client/runtime/worker_runtime.h"
@@ -27,7 +28,14 @@ struct UnitState {
   UnitState(std::shared_ptr<WorkerRuntime> runtime, std::shared_ptr<OpenAttempt> attempt)
       : runtime(std::move(runtime)),
         attempt(std::move(attempt)),
-        updates(this->runtime->get_layout()) {}
+        updates(this->runtime->get_layout(), compute_rounding_seed()) {}
+
+  // Every attempt at a unit rounds alike, so a sequential job is reproducible.
+  uint64_t compute_rounding_seed() const {
+    const protocol::UnitId unit = attempt->grant.unit;
+    const uint64_t job_seed = base::mix64(runtime->get_layout().info.seed);
+    return base::mix64(base::mix64(job_seed + unit.clock) + unit.partition);
+  }
 
   ~UnitState() {
     if (runtime->is_inherited()) {

@@ -89,6 +89,39 @@ TEST_P(QuantizedRowsTest, OnlyNanAndInfinityGiveARowThatIsNotFinite) {
   }
 }
 
+TEST_P(QuantizedRowsTest, BatchesHaveTheBitsOfSingleRows) {
+  const std::array<float, 7> factors = {1, 0, 1e-42F, 1e-20F, 1e37F, INFINITY, NAN};
+  for (const size_t count : {1, 15, 16, 32, 48, 64, 80, 129}) {
+    const QuantizedRows format{count, GetParam(), /*has_count=*/count % 32 == 0};
+    std::vector<Values> rows;
+    std::vector<float*> pointers;
+    for (const float factor : factors) {
+      for (float& value : rows.emplace_back(draw_values(count))) value *= factor;
+      rows.back().push_back(255);
+      pointers.push_back(rows.back().data());
+    }
+    for (const std::optional<uint64_t> seed : {std::optional<uint64_t>(), {9}}) {
+      std::vector<std::byte> wire_rows(rows.size() * format.get_row_bytes());
+      format.encode_rows(pointers, seed, wire_rows.data());
+      for (size_t index = 0; index < rows.size(); ++index) {
+        const Values values(rows[index].begin(), rows[index].end() - 1);
+        std::optional row_seed = seed;
+        if (row_seed) *row_seed += index;
+        const auto wire_row =
+            std::span(wire_rows).subspan(index * format.get_row_bytes(), format.get_row_bytes());
+        const std::vector<std::byte> expected_row = encode_values(values, row_seed);
+        ASSERT_TRUE(std::ranges::equal(wire_row.first(expected_row.size()), expected_row));
+        ASSERT_EQ(format.are_rows_finite(wire_row), std::isfinite(factors[index]));
+        Values decoded(count + 1, -1);
+        format.decode_rows(wire_row.data(), std::array{decoded.data()});
+        Values expected_values = round_values(values, row_seed);
+        expected_values.push_back(format.has_count ? 255 : -1);
+        ASSERT_THAT(decoded, testing::Pointwise(testing::NanSensitiveFloatEq(), expected_values));
+      }
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(BitCounts, QuantizedRowsTest,
                          testing::Range(kMinQuantizedBitCount, kMaxQuantizedBitCount + 1));
 
