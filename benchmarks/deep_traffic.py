@@ -6,6 +6,8 @@ that an example brings as many new keys, on average, as one of the whole job; th
 
 The part `sparse` has a network of a few weights, so its workers are fast and all traffic is that
 of the embeddings. The part `total` has the default network, and `dense` is their difference.
+The part `replay` is `sparse` with workers that only pull and push the recorded keys of its units.
+They are ten times cheaper, so that one machine can push as often as a fleet.
 Other arguments are passed to `train`.
 """
 
@@ -13,6 +15,7 @@ import argparse
 import json
 import os
 import re
+import shlex
 import subprocess
 import sys
 import tempfile
@@ -23,6 +26,7 @@ from typing import Any
 
 import numpy as np
 
+import spotps
 from benchmarks.common import SPOTPS_BINARY, make_parser, run_command
 from benchmarks.server_scaling import read_cpu_seconds
 
@@ -32,7 +36,10 @@ NEW_KEYS_PER_EXAMPLE = 0.16
 # N rows have about KEY_COEFFICIENT * N ** KEY_EXPONENT distinct keys, for N from 1e5 to 1e7.
 KEY_COEFFICIENT = 68
 KEY_EXPONENT = 0.767
-PART_OPTIONS = {"sparse": ["--cross-layers=0", "--hidden-units=1"], "total": []}
+PARTS = ["sparse", "total", "replay"]
+# As in src/models/dcn/planner.cc. Servers start the pulls of a job with windows without delay.
+REPLAY_TABLES = ["embeddings:float32:16:rowwise-adagrad:initial_stddev=0.1:storage=bfloat16:wire=int4",
+                 "dense:float32:64:muon"]
 POLL_INTERVAL_SECONDS = 0.25
 COST_NAMES = ["network B", "disk B", "server us", "worker us"]
 
@@ -40,7 +47,7 @@ COST_NAMES = ["network B", "disk B", "server us", "worker us"]
 @dataclass(frozen=True)
 class Sample:
     monotonic_seconds: float
-    example_count: int
+    unit_count: int
     totals: np.ndarray[Any, Any]  # For each of COST_NAMES.
     status: dict[str, Any]
 
@@ -67,7 +74,7 @@ def take_sample(binary: Path, cluster: dict[str, Any]) -> Sample:
     totals = [socket_bytes, sum(map(count_written_bytes, server_pids)),
               *(1e6 * sum(read_cpu_seconds(f"/proc/{pid}/stat") for pid in pids)
                 for pids in [server_pids, worker_pids])]
-    return Sample(time.monotonic(), status["totals"]["example_count"], np.array(totals), status)
+    return Sample(time.monotonic(), status["committed_unit_count"], np.array(totals), status)
 
 
 class TraceReader:
@@ -94,33 +101,57 @@ class TraceReader:
                     self.commits[attempt_id] = (self._pull_times[attempt_id], float(seconds))
 
 
-def print_latencies(first: Sample, last: Sample, traces: TraceReader) -> None:
+def print_latencies(first: Sample, last: Sample, traces: TraceReader, run_size: int) -> None:
     times = np.array([entry for entry in traces.commits.values()
                       if first.monotonic_seconds < entry[1] <= last.monotonic_seconds])
     median_ms, tail_ms = 1000 * np.percentile(times[:, 1] - times[:, 0], [50, 99])
-    example_count = last.example_count - first.example_count
+    example_count = (last.unit_count - first.unit_count) * run_size
     key_count, table_bytes = (sum(server[name] for server in last.status["servers"])
                               for name in ["row_count", "table_bytes"])
     print(f"  {example_count / (last.monotonic_seconds - first.monotonic_seconds):.0f} examples/s, "
           f"{example_count / len(times):.0f} rows in a push, "
-          f"{key_count / 2 / last.example_count:.2f} new keys for each example, "
+          f"{key_count / 2 / last.unit_count / run_size:.2f} new keys for each example, "
           f"{2 * table_bytes / key_count:.1f} B of memory for each key in both replicas")
     print(f"  pull to commit: p50 {median_ms:.0f} ms, p99 {tail_ms:.0f} ms; longest commit gap "
           f"{1000 * np.diff(np.sort(times[:, 1])).max():.0f} ms", flush=True)
 
 
-def measure_part(arguments: argparse.Namespace, train_arguments: list[str],
-                 directory: Path) -> np.ndarray[Any, Any]:
-    """Returns the costs of an example."""
+def record_keys(data: str, run_size: int, path: Path) -> int:
+    """Writes equally many keys for each unit, at most 2% fewer than it has; returns that number."""
+    if not path.exists():
+        units = [examples.distinct_keys.copy()
+                 for examples in spotps.read_examples(data, row_count=run_size)]
+        key_count = min(map(len, units))
+        with path.with_suffix(".tmp").open("wb") as key_file:
+            for keys in units:
+                key_file.write(keys[:key_count].tobytes())
+        path.with_suffix(".count").write_text(str(key_count))
+        path.with_suffix(".tmp").rename(path)
+    return int(path.with_suffix(".count").read_text())
+
+
+def list_job_options(arguments: argparse.Namespace, part: str) -> list[str]:
     distinct_row_count = (NEW_KEYS_PER_EXAMPLE * arguments.rows / KEY_COEFFICIENT) ** (
         1 / KEY_EXPONENT)
-    unit_count = max(round(distinct_row_count / arguments.run_size), 1)
-    epoch_row_count = unit_count * arguments.run_size
-    command = [arguments.binary, "train", "--model=dcn", "--tls", "--order=time", "--dashboard=off",
-               f"--data=synthetic:rows={epoch_row_count},seed=1,click_rate=0.03,scale=36",
-               f"--epochs={min(JOB_ROW_COUNT // epoch_row_count, MAX_EPOCH_COUNT)}",
-               f"--unit-size={arguments.run_size}", f"--workers={arguments.workers}",
-               f"--servers={arguments.servers}", f"--output={directory}/out", *train_arguments]
+    row_count = max(round(distinct_row_count / arguments.run_size), 1) * arguments.run_size
+    data = f"synthetic:rows={row_count},seed=1,click_rate=0.03,scale=36"
+    if part == "replay":
+        key_path = arguments.directory / f"deep-traffic-{row_count}-{arguments.run_size}.keys"
+        worker = [arguments.binary.with_name("pull_push_worker"), key_path,
+                  record_keys(data, arguments.run_size, key_path), 1]
+        return ["--model=custom", *(f"--table={table}" for table in REPLAY_TABLES),
+                f"--worker-command=exec {shlex.join(map(str, worker))}", "--no-in-flight-limit",
+                f"--partitions={4 * arguments.workers}", "--clocks=100000"]
+    return ["--model=dcn", f"--data={data}", "--order=time", f"--unit-size={arguments.run_size}",
+            f"--epochs={min(JOB_ROW_COUNT // row_count, MAX_EPOCH_COUNT)}",
+            *(["--cross-layers=0", "--hidden-units=1"] if part == "sparse" else [])]
+
+
+def measure_job(arguments: argparse.Namespace, train_arguments: list[str],
+                directory: Path) -> np.ndarray[Any, Any]:
+    """Returns the costs of an example."""
+    command = [arguments.binary, "train", "--tls", "--dashboard=off", f"--output={directory}/out",
+               f"--workers={arguments.workers}", f"--servers={arguments.servers}", *train_arguments]
     traces = TraceReader(directory / "traces")
     with (directory / "log").open("w") as log_file, subprocess.Popen(
             command, stdout=log_file, stderr=log_file,
@@ -141,14 +172,14 @@ def measure_part(arguments: argparse.Namespace, train_arguments: list[str],
             traces.read_new_events()
         finally:
             process.terminate()
-    print_latencies(first, last, traces)
-    return (last.totals - first.totals) / (last.example_count - first.example_count)
+    print_latencies(first, last, traces, arguments.run_size)
+    return (last.totals - first.totals) / (last.unit_count - first.unit_count) / arguments.run_size
 
 
 def main() -> None:
     parser = make_parser(__doc__, "for the job's files", worker_count=4, server_count=3)
     parser.add_argument("--binary", type=Path, default=SPOTPS_BINARY)
-    parser.add_argument("--parts", nargs="+", choices=PART_OPTIONS, default=list(PART_OPTIONS))
+    parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS[:2])
     parser.add_argument("--rows", type=float, default=1e7)
     parser.add_argument("--run-size", type=int, default=20_000, help="rows in a unit")
     arguments, train_arguments = parser.parse_known_args()
@@ -157,9 +188,9 @@ def main() -> None:
     for part in arguments.parts:
         print(f"{part}:", flush=True)
         with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as directory:
-            costs[part] = measure_part(arguments, PART_OPTIONS[part] + train_arguments,
-                                       Path(directory))
-    if len(costs) == len(PART_OPTIONS):
+            costs[part] = measure_job(arguments, [*list_job_options(arguments, part),
+                                                  *train_arguments], Path(directory))
+    if {"sparse", "total"} <= costs.keys():
         costs["dense"] = costs["total"] - costs["sparse"]
     print("example", *(f"{name:>10}" for name in COST_NAMES))
     for part, values in costs.items():
