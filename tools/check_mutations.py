@@ -34,7 +34,7 @@ MUTATIONS = [
     Mutation(
         "lease check: a second attempt keeps its lease",
         "src/coordinator/scheduler/scheduler.cc",
-        "revoke_run(attempt.units.begin);",
+        "attempts_.revoke_run(attempt.units.begin);",
         "",
     ),
     Mutation(
@@ -64,13 +64,13 @@ MUTATIONS = [
     ),
     Mutation(
         "runs: a ready run is granted although some of its units are leased or committed",
-        "src/coordinator/scheduler/grants.cc",
+        "src/coordinator/scheduler/worker_queues.cc",
         "get_assignees().covers(run.units)",
         "get_assignees().overlaps(run.units)",
     ),
     Mutation(
         "assignments: units that a worker has dropped stay assigned to it",
-        "src/coordinator/scheduler/held_units.cc",
+        "src/coordinator/scheduler/held_units_tracker.cc",
         "move_units(released_units, worker.id, kNoWorker, {})",
         "move_units(released_units, worker.id, worker.id, {})",
     ),

@@ -1,8 +1,9 @@
-// Scheduler: its part of JobStatus.
+#include "coordinator/scheduler/scheduler_status.h"
 
 #include <cmath>
+#include <utility>
 
-#include "coordinator/scheduler/scheduler.h"
+#include "coordinator/scheduler/unit_ranges.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -16,31 +17,26 @@ bool is_excluded(const WorkerState& worker) {
   return worker.failures && worker.failures->is_excluded;
 }
 
-uint32_t count_units(const std::vector<protocol::UnitRange>& ranges) {
-  uint32_t unit_count = 0;
-  for (const protocol::UnitRange units : ranges) unit_count += units.size();
-  return unit_count;
-}
-
 bool can_load(const std::pair<const WorkerId, WorkerState>& entry) { return entry.second.can_load; }
 
 }  // namespace
 
-void Scheduler::fill_status(bool detailed, pb::JobStatus& status) const {
-  status.set_worker_count(trainer_count_);
+void SchedulerStatus::fill_status(bool detailed, pb::JobStatus& status) const {
+  status.set_worker_count(fleet_.get_trainer_count());
   status.set_useful_worker_count(estimate_useful_worker_count());
-  if (is_loading()) status.set_loader_count(std::ranges::count_if(workers_, can_load));
+  if (progress_.is_loading())
+    status.set_loader_count(std::ranges::count_if(fleet_.get_workers(), can_load));
   status.set_wait_reason(describe_wait());
-  failure_policy_.fill_status(workers_, now_, status);
+  context_.failure_policy.fill_status(fleet_.get_workers(), context_.now, status);
   if (!detailed) return;
   absl::flat_hash_map<WorkerId, uint32_t> partition_counts;
-  for (const auto& [worker_id, worker] : workers_) partition_counts[worker_id] = 0;
-  for (const WorkerId owner : partition_owners_) {
+  for (const auto& [worker_id, worker] : fleet_.get_workers()) partition_counts[worker_id] = 0;
+  for (const WorkerId owner : leases_.get_partition_owners()) {
     const auto entry = partition_counts.find(owner);
     if (entry != partition_counts.end()) ++entry->second;
     status.add_partition_owners(entry == partition_counts.end() ? kNoWorker : owner);
   }
-  for (const auto& [worker_id, worker] : workers_) {
+  for (const auto& [worker_id, worker] : fleet_.get_workers()) {
     pb::WorkerStatus& worker_status = *status.add_workers();
     worker_status.set_worker_id(worker_id);
     worker_status.set_name(worker.name);
@@ -49,7 +45,7 @@ void Scheduler::fill_status(bool detailed, pb::JobStatus& status) const {
     worker_status.set_clock(worker.clock);
     worker_status.set_partition_count(partition_counts.at(worker_id));
     worker_status.set_committed_unit_count(worker.committed_unit_count);
-    worker_status.set_unit_seconds(base::to_seconds(timing_.get_expected_time(worker)));
+    worker_status.set_unit_seconds(base::to_seconds(context_.timing.get_expected_time(worker)));
   }
   add_open_clocks(status);
   for (pb::BlockingUnit& unit : list_blocking_units(kMaxBlockingUnitCount)) {
@@ -57,159 +53,129 @@ void Scheduler::fill_status(bool detailed, pb::JobStatus& status) const {
   }
 }
 
-Constraint Scheduler::find_current_constraint() const {
-  const auto* entry = open_units_.get_assignees().find_next(0);
-  if (!requires_preparation() || entry == nullptr || grant_constraint_ == Constraint::kServers) {
-    return grant_constraint_;
-  }
-  const UnitIndex index = entry->units.begin;
-  const auto worker = workers_.find(entry->value);
-  if (worker != workers_.end() && worker->second.ready_runs.find(index) != nullptr) {
-    return grant_constraint_;
-  }
-  if (const auto constraint = find_constraint({index, index + 1})) return *constraint;
-  const bool is_limited =
-      grant_constraint_ == Constraint::kInFlightLimit || runs_.size() >= slot_count_;
-  return is_limited ? grant_constraint_ : Constraint::kInput;
-}
-
-base::Duration Scheduler::get_attempt_time(int64_t unit_count) const {
-  return timing_.get_attempt_time(unit_count) - timing_.get_typical_server_wait() +
-         utilization_.get_server_wait();
-}
-
-// Returns the most units that the rest of the job can have in flight. Once only validation units
-// remain, those count.
-uint64_t Scheduler::get_peak_in_flight_limit() const {
-  const UnitIndex training_end = numbering_.get_clock_begin(training_clock_count_);
-  const auto committed_count = static_cast<UnitIndex>(committed_unit_count_);
-  // The ramp meets the taper there.
-  const double peak_fraction =
-      spec_.taper_fraction() > 0
-          ? spec_.taper_fraction() / (spec_.ramp_fraction() + spec_.taper_fraction())
-          : 1;
-  const UnitIndex peak_index = std::min(
-      static_cast<UnitIndex>(peak_fraction * static_cast<double>(training_end)), training_end - 1);
-  const UnitIndex end =
-      committed_count < training_end ? training_end : numbering_.get_clock_begin(clock_count_);
-  const auto window_size =
-      static_cast<UnitIndex>((staleness_bound_ + uint64_t{1}) * partition_owners_.size());
-  return std::min<uint64_t>(get_in_flight_limit(std::max(committed_count, peak_index)),
-                            std::clamp<UnitIndex>(end - committed_count, 0, window_size));
+base::Duration SchedulerStatus::estimate_attempt_time(int64_t unit_count) const {
+  return context_.timing.get_attempt_time(unit_count) - context_.timing.get_typical_server_wait() +
+         context_.utilization.get_server_wait();
 }
 
 // By Little's law, the job commits at most the units in flight once in each attempt's time. That
 // rate needs a number of workers, of which the servers and the input may support fewer. Until a
 // unit has been measured, each run in flight is assumed to occupy one worker.
-uint32_t Scheduler::estimate_useful_worker_count() const {
-  const auto unit_count = static_cast<double>(get_peak_in_flight_limit());
-  const double run_length = get_min_run_length(
-      unit_count, is_loading() ? emulated_time_ : timing_.get_typical_compute_time(),
-      std::max(spec_.max_run_length(), 1U));
+uint32_t SchedulerStatus::estimate_useful_worker_count() const {
+  const auto unit_count = static_cast<double>(progress_.get_peak_in_flight_limit());
+  const double run_length = lengths_.get_min_run_length(
+      unit_count,
+      progress_.is_loading() ? progress_.get_emulated_time()
+                             : context_.timing.get_typical_compute_time(),
+      std::max(progress_.get_spec().max_run_length(), 1U));
   double count = unit_count / run_length;
-  if (const std::optional<double> unit_seconds = utilization_.get_worker_seconds_per_unit()) {
-    count =
-        unit_count * *unit_seconds / base::to_seconds(get_attempt_time(std::llround(run_length)));
+  if (const std::optional<double> unit_seconds =
+          context_.utilization.get_worker_seconds_per_unit()) {
+    count = unit_count * *unit_seconds /
+            base::to_seconds(estimate_attempt_time(std::llround(run_length)));
   }
-  return static_cast<uint32_t>(
-      std::ceil(std::min({count, utilization_.get_supported_worker_count(), double{UINT32_MAX}})));
+  return static_cast<uint32_t>(std::ceil(
+      std::min({count, context_.utilization.get_supported_worker_count(), double{UINT32_MAX}})));
 }
 
-protocol::UnitRange Scheduler::get_clock_units(protocol::Clock clock) const {
-  return {numbering_.get_clock_begin(clock), numbering_.get_clock_begin(clock + 1)};
-}
-
-uint32_t Scheduler::count_committed_units(protocol::Clock clock) const {
-  return count_units(uncommitted_units_.list_gaps(get_clock_units(clock)));
-}
-
-std::string Scheduler::describe_wait() const {
-  if (min_clock_ >= clock_count_ || has_failed_) return "";
-  if (!pause_reason_.empty()) return pause_reason_;
-  if (is_loading() ? std::ranges::none_of(workers_, can_load) : trainer_count_ == 0) {
+std::string SchedulerStatus::describe_wait() const {
+  if (progress_.is_complete() || context_.has_failed) return "";
+  if (!context_.pause_reason.empty()) return context_.pause_reason;
+  if (progress_.is_loading() ? std::ranges::none_of(fleet_.get_workers(), can_load)
+                             : fleet_.get_trainer_count() == 0) {
     return fmt::format("waiting for {}: 0 connected, 1 required",
-                       is_loading() ? "a loader of the initial model" : "workers");
+                       progress_.is_loading() ? "a loader of the initial model" : "workers");
   }
-  if (std::ranges::all_of(workers_, [](const auto& entry) { return is_excluded(entry.second); })) {
-    return fmt::format("waiting for workers: all {} connected are excluded", workers_.size());
+  if (std::ranges::all_of(fleet_.get_workers(),
+                          [](const auto& entry) { return is_excluded(entry.second); })) {
+    return fmt::format("waiting for workers: all {} connected are excluded",
+                       fleet_.get_workers().size());
   }
-  if (std::string retries = failure_policy_.describe_retries(); !retries.empty()) return retries;
-  if (now_ - clock_advanced_at_.value_or(started_at_) < kMinReportedStall) return "";
-  const bool is_granting = open_units_.get_assignees().overlaps(
-      {protocol::kAllUnits.begin, get_window_end(get_oldest_index())});
-  if (is_granting &&
-      now_ - servers_verified_at_ < kMinReportedStall + 3 * (timing_.get_typical_compute_time() +
-                                                             timing_.get_typical_server_wait())) {
+  if (std::string retries = context_.failure_policy.describe_retries(); !retries.empty())
+    return retries;
+  if (context_.now - counters_.get_clock_advanced_at().value_or(context_.started_at) <
+      kMinReportedStall)
+    return "";
+  const bool is_granting = leases_.get_open_units().get_assignees().overlaps(
+      {protocol::kAllUnits.begin, progress_.get_window_end(progress_.get_oldest_index())});
+  if (is_granting && context_.now - context_.servers_verified_at <
+                         kMinReportedStall + 3 * (context_.timing.get_typical_compute_time() +
+                                                  context_.timing.get_typical_server_wait())) {
     return "";
   }
   std::string reason =
-      fmt::format("clock {} has {} of {} units committed", min_clock_,
-                  count_committed_units(min_clock_), get_clock_units(min_clock_).size());
+      fmt::format("clock {} has {} of {} units committed", progress_.get_min_clock(),
+                  progress_.count_committed_units(progress_.get_min_clock()),
+                  progress_.get_clock_units(progress_.get_min_clock()).size());
   for (const pb::BlockingUnit& unit : list_blocking_units(1)) {
     if (unit.worker_name().empty()) {
       reason += fmt::format("; partition {} is waiting for a worker", unit.partition());
-    } else if (runs_.find(get_oldest_index()) == nullptr) {
+    } else if (leases_.get_runs().find(progress_.get_oldest_index()) == nullptr) {
       reason += fmt::format("; {} is reading partition {}", unit.worker_name(), unit.partition());
     } else {
       reason += fmt::format("; partition {} has been on {} for {:.1f} s", unit.partition(),
                             unit.worker_name(), unit.leased_seconds());
     }
   }
-  const auto blocked_count = std::ranges::count_if(workers_, [this](const auto& entry) {
+  const auto blocked_count = std::ranges::count_if(fleet_.get_workers(), [this](const auto& entry) {
     return std::ranges::any_of(entry.second.attempts, [this](const AttemptState& attempt) {
-      return attempt.is_blocked() && now_ - attempt.blocked_since > kSuspicionTimeout;
+      return attempt.is_blocked() && context_.now - attempt.blocked_since > kSuspicionTimeout;
     });
   });
   if (blocked_count > 0) {
-    reason +=
-        fmt::format("; {} of {} workers are waiting for servers", blocked_count, workers_.size());
+    reason += fmt::format("; {} of {} workers are waiting for servers", blocked_count,
+                          fleet_.get_workers().size());
   }
   return reason;
 }
 
-std::string Scheduler::describe_state(const WorkerState& worker) const {
+std::string SchedulerStatus::describe_state(const WorkerState& worker) const {
   if (worker.is_draining) return "draining";
   if (is_excluded(worker)) return "excluded";
   if (worker.is_silent || worker.is_stalled || worker.has_aborted_attempt ||
       worker.has_hung_reader()) {
     return "stalled";
   }
-  if (timing_.is_slow(worker)) return "slow";
+  if (context_.timing.is_slow(worker)) return "slow";
   return worker.attempts.empty() && worker.reads.empty() ? "idle" : "running";
 }
 
-std::vector<pb::BlockingUnit> Scheduler::list_blocking_units(size_t max_count) const {
+std::vector<pb::BlockingUnit> SchedulerStatus::list_blocking_units(size_t max_count) const {
   std::vector<pb::BlockingUnit> blocking_units;
-  for (UnitRange rest = get_clock_units(min_clock_);
-       uncommitted_units_.overlaps(rest) && blocking_units.size() < max_count;) {
-    const UnitIndex index = uncommitted_units_.find_next(rest.begin)->units.intersect(rest).begin;
+  for (UnitRange rest = progress_.get_clock_units(progress_.get_min_clock());
+       progress_.get_uncommitted_units().overlaps(rest) && blocking_units.size() < max_count;) {
+    const UnitIndex index =
+        progress_.get_uncommitted_units().find_next(rest.begin)->units.intersect(rest).begin;
     pb::BlockingUnit& blocking_unit = blocking_units.emplace_back();
-    blocking_unit.set_partition(numbering_.get_unit(index).partition);
-    blocking_unit.set_clock(min_clock_);
-    if (const auto* run = runs_.find(index)) {
+    blocking_unit.set_partition(progress_.get_numbering().get_unit(index).partition);
+    blocking_unit.set_clock(progress_.get_min_clock());
+    if (const auto* run = leases_.get_runs().find(index)) {
       const protocol::AttemptId attempt_id = run->value.attempt_ids.front();
-      const WorkerState& worker = workers_.at(leases_.at(attempt_id).worker_id);
+      const WorkerState& worker = leases_.get_owner(attempt_id);
       const auto attempt = std::ranges::find(worker.attempts, attempt_id, &AttemptState::id);
       blocking_unit.set_worker_name(worker.name);
-      blocking_unit.set_leased_seconds(base::to_seconds(now_ - attempt->granted_at));
+      blocking_unit.set_leased_seconds(base::to_seconds(context_.now - attempt->granted_at));
       rest.begin = run->units.end;
     } else {
-      const auto& [units, assignee] = *open_units_.get_assignees().find(index);
-      if (assignee != kNoWorker) blocking_unit.set_worker_name(workers_.at(assignee).name);
+      const auto& [units, assignee] = *leases_.get_open_units().get_assignees().find(index);
+      if (assignee != kNoWorker)
+        blocking_unit.set_worker_name(fleet_.get_workers().at(assignee).name);
       rest.begin = units.end;
     }
   }
   return blocking_units;
 }
 
-void Scheduler::add_open_clocks(pb::JobStatus& status) const {
-  const protocol::Clock end_clock =
-      std::min(clock_count_,
-               min_clock_ + std::min(protocol::Clock{staleness_bound_} + 1, kMaxOpenClockCount));
-  for (protocol::Clock clock = min_clock_; clock < end_clock; ++clock) {
-    const uint32_t committed_count = count_committed_units(clock);
-    const uint32_t leased_count = count_units(runs_.list_overlaps(get_clock_units(clock)));
-    if (clock > min_clock_ && committed_count + leased_count == 0) continue;
+void SchedulerStatus::add_open_clocks(pb::JobStatus& status) const {
+  const protocol::Clock end_clock = std::min(
+      progress_.get_clock_count(),
+      progress_.get_min_clock() +
+          std::min(protocol::Clock{progress_.get_staleness_bound()} + 1, kMaxOpenClockCount));
+  for (protocol::Clock clock = progress_.get_min_clock(); clock < end_clock; ++clock) {
+    const uint32_t committed_count = progress_.count_committed_units(clock);
+    const uint32_t leased_count =
+        count_units(leases_.get_runs().list_overlaps(progress_.get_clock_units(clock)));
+    if (clock > progress_.get_min_clock() && committed_count + leased_count == 0) continue;
     pb::ClockStatus& clock_status = *status.add_open_clocks();
     clock_status.set_clock(clock);
     clock_status.set_committed_unit_count(committed_count);

@@ -20,6 +20,9 @@ namespace spotps::coordinator {
 using WorkerId = uint64_t;
 constexpr WorkerId kNoWorker = 0;
 
+using protocol::UnitIndex;
+using protocol::UnitRange;
+
 constexpr base::Duration kSuspicionTimeout =
     rpc::get_suspicion_timeout(rpc::kWorkerHeartbeatInterval);
 
@@ -35,7 +38,7 @@ struct AttemptState {
   protocol::AttemptId id = 0;
   protocol::UnitRange units;
   bool had_prior_attempt = false;  // The unit had another live attempt at the grant.
-  size_t prior_attempt_count = 0;  // See Scheduler::count_prior_attempts.
+  size_t prior_attempt_count = 0;  // See StragglerPolicy::count_prior_attempts.
   bool is_retry = false;           // The unit has had another attempt.
   bool is_late = false;            // needs_backup was true at the last tick.
   // It is queued behind a long computation, and moves to any worker that is free sooner.
@@ -144,7 +147,7 @@ struct WorkerState {
   bool has_lost_units = false;
   bool is_reassignment_counted = false;
 
-  size_t check_index = 0;  // In Scheduler::worker_checks_.
+  size_t check_index = 0;  // In WorkerFleet::worker_checks_.
 
   // The minimum, so that it takes three long units in a row to make a worker slow.
   base::Duration get_compute_time() const { return std::ranges::min(recent_compute_times); }
@@ -178,6 +181,7 @@ struct WorkerState {
             std::ranges::count(attempts, pb::ATTEMPT_COMPUTING, &AttemptState::phase) > 0);
   }
 
+  bool has_late_attempt() const { return std::ranges::any_of(attempts, &AttemptState::is_late); }
   bool has_hung_reader() const { return reader_inactive_time > rpc::kReassignmentDeadline / 3; }
 
   const ReadState* find_read(protocol::UnitRange units) const {

@@ -1,0 +1,299 @@
+#include "coordinator/scheduler/granter.h"
+
+#include "protocol/in_flight_limit.h"
+#include "protocol/training_clocks.h"
+
+namespace spotps::coordinator {
+namespace {
+
+// journal/splits.md measures these.
+constexpr double kMinWaitingRunCount = 64;
+constexpr double kMaxServerLatencyRatio = 1.5;
+
+bool needs_owner(const RetryState& retry, base::TimePoint now) {
+  return retry.interrupted_at && now - *retry.interrupted_at > rpc::kReassignmentDeadline / 2;
+}
+
+}  // namespace
+
+Granter::Granter(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
+                 LeaseTable& leases, SchedulerCounters& counters, const RunLengths& lengths,
+                 WorkerQueues& queues, WorkerChoice& choice, StandbyReaders& standbys,
+                 ReadAssigner& assigner, AttemptTracker& attempts)
+    : context_(context),
+      progress_(progress),
+      fleet_(fleet),
+      leases_(leases),
+      counters_(counters),
+      lengths_(lengths),
+      queues_(queues),
+      choice_(choice),
+      standbys_(standbys),
+      assigner_(assigner),
+      attempts_(attempts),
+      server_limit_(kMinWaitingRunCount, kMaxServerLatencyRatio, kToleratedLatency) {}
+
+void Granter::grant_runs() {
+  move_reserved_runs();
+  grant_backups();
+  grant_constraint_ =
+      progress_.requires_preparation() ? grant_ready_runs() : grant_unassigned_units();
+}
+
+void Granter::record_server_wait(base::Duration wait) {
+  server_limit_.add_sample(wait, leases_.get_runs().size());
+}
+
+std::optional<Constraint> Granter::find_constraint(UnitRange units) const {
+  if (!context_.pause_reason.empty()) return Constraint::kServers;
+  if (protocol::get_required_min_clock(
+          progress_.get_numbering().get_unit(units.begin).clock, progress_.get_staleness_bound(),
+          progress_.get_training_clock_count()) > progress_.get_min_clock()) {
+    return Constraint::kWindow;
+  }
+  const UnitIndex training_end = progress_.get_training_end_index();
+  if (UnitRange{0, training_end}.contains(units) &&
+      protocol::would_end_stale(progress_.get_spec(), progress_.get_oldest_index(), units.begin,
+                                training_end)) {
+    return Constraint::kRamp;
+  }
+  const uint64_t limit = progress_.get_in_flight_limit();
+  uint64_t unseen_unit_count = leases_.get_in_flight_unit_count();
+  // A prepared unit pulls at once, and so misses the commits that are not yet durable. They
+  // multiply the delay under a small limit. See journal/splits-input.md.
+  constexpr uint64_t kMaxSmallLimit = 16;
+  // The limit keeps a job's last runs alone in flight. If one missed its predecessor, both would
+  // correct the same error, and nothing would follow to undo that.
+  const bool is_limit_small = progress_.get_spec().max_run_length() == 0
+                                  ? limit <= kMaxSmallLimit
+                                  : limit < 2 * static_cast<uint64_t>(units.size());
+  if (progress_.get_spec().prepares_runs() && is_limit_small) {
+    unseen_unit_count += progress_.get_end_index() - progress_.get_committed_unit_count();
+    for (const auto& [end, entry] : progress_.get_uncommitted_units())
+      unseen_unit_count -= entry.units.size();
+  }
+  // A run that is alone in flight has no delay, whatever its length.
+  if (unseen_unit_count == 0) return std::nullopt;
+  if (unseen_unit_count + units.size() > limit) {
+    return limit == progress_.get_spec().max_units_in_flight() ? Constraint::kInFlightLimit
+                                                               : Constraint::kRamp;
+  }
+  // By Little's law, runs wait for servers in proportion to their share of an attempt's time.
+  const double wait_seconds = base::to_seconds(server_limit_.get_latency());
+  const double compute_seconds =
+      base::to_seconds(units.size() * context_.timing.get_typical_compute_time());
+  if (context_.options.enable_concurrency_limits &&
+      static_cast<double>(leases_.get_runs().size()) * wait_seconds >
+          server_limit_.get_limit() * (wait_seconds + compute_seconds)) {
+    return Constraint::kServers;
+  }
+  return std::nullopt;
+}
+
+Constraint Granter::find_current_constraint() const {
+  const auto* entry = leases_.get_open_units().get_assignees().find_next(0);
+  if (!progress_.requires_preparation() || entry == nullptr ||
+      grant_constraint_ == Constraint::kServers) {
+    return grant_constraint_;
+  }
+  const UnitIndex index = entry->units.begin;
+  const auto worker = fleet_.get_workers().find(entry->value);
+  if (worker != fleet_.get_workers().end() && worker->second.ready_runs.find(index) != nullptr) {
+    return grant_constraint_;
+  }
+  if (const auto constraint = find_constraint({index, index + 1})) return *constraint;
+  const bool is_limited = grant_constraint_ == Constraint::kInFlightLimit ||
+                          leases_.get_runs().size() >= fleet_.get_slot_count();
+  return is_limited ? grant_constraint_ : Constraint::kInput;
+}
+
+void Granter::reserve_interrupted_runs() {
+  if (progress_.requires_preparation() || context_.fixed_assignment || context_.has_failed ||
+      !context_.pause_reason.empty())
+    return;
+  for (const UnitIndex index :
+       std::vector(leases_.get_backup_requests().begin(), leases_.get_backup_requests().end())) {
+    const auto& [units, run] = *leases_.get_runs().find(index);
+    // An attempt that may still finish is not worth a backup that starts this late.
+    WorkerState& late_worker = leases_.get_owner(run.attempt_ids.back());
+    const Prediction prediction = context_.timing.predict_finish(
+        late_worker, *late_worker.find_attempt(run.attempt_ids.back()), context_.now);
+    if (!needs_owner(run.retry, context_.now) || prediction.remaining_time != Prediction::kInfinite)
+      continue;
+    WorkerState* owner = find_busy_owner(units, run.retry);
+    if (owner == nullptr) break;
+    grant_attempt(*owner, units, /*is_reserved=*/true);
+  }
+  UnitIndex index = protocol::kAllUnits.begin;
+  while (const auto* entry = leases_.get_open_units().get_ranges(kNoWorker).find_next(index)) {
+    index = entry->units.end;
+    if (!needs_owner(entry->value, context_.now)) continue;
+    WorkerState* owner =
+        find_busy_owner({entry->units.begin, entry->units.begin + 1}, entry->value);
+    if (owner == nullptr) return;
+    const UnitRange run = lengths_.choose_run(*owner, entry->units);
+    if (find_constraint(run)) return;
+    index = run.end;
+    start_run(*owner, run, /*is_reserved=*/true);
+  }
+}
+
+// A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
+void Granter::grant_backups() {
+  auto request = leases_.get_backup_requests().begin();
+  for (size_t count = 0;
+       request != leases_.get_backup_requests().end() && count < kMaxCandidateCount; ++count) {
+    const UnitRange units = leases_.get_runs().find(*request)->units;
+    if (progress_.requires_preparation()) {
+      grant_prepared_backup(units);
+    } else if (WorkerState* worker = choice_.find_backup_worker(queues_.get_grant_queue(), units)) {
+      grant_attempt(*worker, units);
+    }
+    request = leases_.get_backup_requests().lower_bound(units.end);
+  }
+}
+
+// Has a second worker prepare the run, and grants it there once it is ready.
+void Granter::grant_prepared_backup(UnitRange units) {
+  RunState& run = leases_.get_runs().at(units.begin);
+  if (WorkerState* reader = fleet_.find_worker(run.backup_reader_id)) {
+    if (fleet_.is_available(*reader) && reader->ready_runs.overlaps(units)) {
+      // Leases that overlap must be identical, so the late ones end.
+      if (reader->ready_runs.find_next(units.begin)->units != units)
+        return attempts_.revoke_run(units.begin);
+      if (queues_.count_busy_slots(*reader)) grant_attempt(*reader, units);
+      return;
+    }
+    const ReadState* read = reader->find_read(units);
+    if (fleet_.is_available(*reader) && read != nullptr &&
+        !context_.timing.predict_finish(*reader, *read, run.retry.move_count, context_.now)
+             .misses_deadline) {
+      return;
+    }
+    run.retry.merge({.avoided_worker_ids = {reader->id}, .move_count = run.retry.move_count + 1});
+    run.backup_reader_id = kNoWorker;
+  }
+  WorkerState* const standby = standbys_.find_standby_decoder(units, run.retry);
+  if (WorkerState* reader = standby != nullptr
+                                ? standby
+                                : choice_.find_backup_worker(queues_.get_read_queue(), units)) {
+    run.backup_reader_id = reader->id;
+    reader->backup_index = units.begin;
+    assigner_.assign_backup(*reader, units);
+  }
+}
+
+// Grants the oldest ready runs: first those that can start at once, and then those that would wait
+// for a computation to end.
+Constraint Granter::grant_ready_runs() {
+  Constraint last_constraint = Constraint::kWorkers;
+  for (const int64_t would_wait : {0, 1}) {
+    while (WorkerState* worker = queues_.get_grant_queue().find_first({would_wait, 0})) {
+      const std::optional<UnitRange> run = queues_.find_ready_run(*worker);
+      if (!run || queues_.get_grant_rank(*worker, *run) !=
+                      queues_.get_grant_queue().get_priority(*worker)[1]) {
+        queues_.update_queues(*worker);
+      } else if (const std::optional<Constraint> constraint = find_constraint(*run)) {
+        if (would_wait == 0) last_constraint = *constraint;
+        break;
+      } else {
+        start_run(*worker, *run);
+      }
+    }
+  }
+  return last_constraint;
+}
+
+// Units that need no preparation are ready on every worker.
+Constraint Granter::grant_unassigned_units() {
+  while (WorkerState* worker = queues_.get_grant_queue().find_first()) {
+    const std::optional<UnitRange> units =
+        choice_.find_unassigned_units(*worker, protocol::kAllUnits.begin);
+    std::optional<Constraint> constraint = Constraint::kRamp;
+    if (units) {
+      const UnitRange run = lengths_.choose_run(*worker, *units);
+      constraint = find_constraint(run);
+      if (!constraint) {
+        start_run(*worker, run);
+        continue;
+      }
+    }
+    const bool may_differ_by_worker =
+        !units || constraint == Constraint::kWindow ||
+        units->begin >= progress_.get_window_end(progress_.get_oldest_index());
+    if (!may_differ_by_worker || !choice_.has_skipped_units(protocol::kAllUnits.begin, units)) {
+      return *constraint;
+    }
+    queues_.defer_worker(queues_.get_grant_queue(), *worker);
+  }
+  return Constraint::kWorkers;
+}
+
+void Granter::start_run(WorkerState& worker, UnitRange units, bool is_reserved) {
+  leases_.open_run(units);
+  grant_attempt(worker, units, is_reserved);
+}
+
+void Granter::grant_attempt(WorkerState& worker, UnitRange units, bool is_reserved) {
+  const protocol::AttemptId attempt_id = leases_.add_attempt(worker, units, is_reserved);
+  const protocol::UnitId unit = progress_.get_numbering().get_unit(units.begin);
+  if (!is_reserved) attempts_.activate_attempt(worker.attempts.back());
+  worker.ready_runs.erase(units);
+  worker.clock = std::max(worker.clock, unit.clock);
+  counters_.start_clock_timer();
+  queues_.update_queues(worker);
+
+  pb::WorkerUpdate::Grant& grant = *context_.effects.updates[worker.id].add_grants();
+  grant.set_attempt_id(attempt_id);
+  grant.set_partition(unit.partition);
+  grant.set_clock(unit.clock);
+  grant.set_further_unit_count(units.size() - 1);
+}
+
+// Returns the computing worker with an empty queue that is expected to be free first, or null.
+WorkerState* Granter::find_busy_owner(UnitRange units, const RetryState& retry) {
+  WorkerState* owner = nullptr;
+  base::Duration min_time = base::Duration::max();
+  for (auto& [worker_id, worker] : fleet_.get_workers()) {
+    const auto excludes_worker = [units](const AttemptState& attempt) {
+      return attempt.phase == pb::ATTEMPT_QUEUED || attempt.units == units;
+    };
+    if (!fleet_.is_eligible(worker) || !fleet_.is_available(worker) || !worker.is_computing() ||
+        units.size() > worker.max_run_length ||
+        std::ranges::any_of(worker.attempts, excludes_worker)) {
+      continue;
+    }
+    for (const AttemptState& attempt : worker.attempts) {
+      if (attempt.phase != pb::ATTEMPT_COMPUTING) continue;
+      const base::Duration time =
+          context_.timing.predict_finish(worker, attempt, context_.now).remaining_time;
+      if (time >= min_time || !choice_.accepts_units(worker, units, retry)) continue;
+      min_time = time;
+      owner = &worker;
+    }
+  }
+  return owner;
+}
+
+// A reservation must not delay its run, so the first worker with a free slot gets that.
+void Granter::move_reserved_runs() {
+  if (!context_.pause_reason.empty()) return;
+  for (const protocol::AttemptId attempt_id : std::vector(
+           leases_.get_reserved_attempt_ids().begin(), leases_.get_reserved_attempt_ids().end())) {
+    WorkerState& owner = leases_.get_owner(attempt_id);
+    AttemptState& attempt = *owner.find_attempt(attempt_id);
+    const UnitRange units = attempt.units;
+    if (queues_.count_busy_slots(owner)) {
+      attempts_.activate_attempt(attempt);
+    } else if (WorkerState* worker = choice_.find_backup_worker(queues_.get_grant_queue(), units)) {
+      attempts_.cancel_reservation(owner, attempt_id);
+      leases_.get_runs().find(units.begin) != nullptr ? grant_attempt(*worker, units)
+                                                      : start_run(*worker, units);
+    } else {
+      continue;
+    }
+    queues_.update_queues(owner);
+  }
+}
+
+}  // namespace spotps::coordinator
