@@ -38,6 +38,9 @@ constexpr uint32_t count_window_state_values(pb::OptimizerKind optimizer, uint32
          (optimizer == pb::OPTIMIZER_ADAM ? dimension + 2 : 0);
 }
 
+// A built-in model's dense rows have the keys from 0, and those of spotps.torch.Dense from this.
+constexpr uint64_t kFirstCustomDenseKey = uint64_t{1} << 32;
+
 // The fewest windows for which muon's learning rate is meant. A job with input has at least this
 // many, and a shorter job without input takes steps of the same size.
 constexpr int64_t kMinWindowCount = 250;

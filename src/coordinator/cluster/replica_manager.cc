@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "coordinator/cluster/dense_placement.h"
 #include "coordinator/cluster/placement.h"
 #include "coordinator/cluster/replica_status.h"
 #include "coordinator/cluster/server_resources.h"
@@ -191,6 +192,7 @@ void ReplicaManager::make_first_map() {
     return;
   }
   pause_reason_.clear();
+  spread_dense_rows(spec, change);
   append_change(std::move(change));
 }
 
