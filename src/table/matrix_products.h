@@ -10,6 +10,7 @@
 
 #include <bit>
 #include <cmath>
+#include <cstdint>
 #include <cstring>
 #include <utility>
 
@@ -26,12 +27,39 @@ struct PortableVectors {
   static constexpr size_t kTileRowCount = 2;
   static constexpr size_t kTileBlockCount = 1;
 
-  // Exact but slow on an x86 processor without FMA.
   static void add_fused_product(float factor, const Lanes& factors, Lanes& sums) {
+#if defined(__x86_64__)
+    if (try_add_in_doubles(factor, factors, sums)) return;
+#endif
     for (size_t lane = 0; lane < sizeof(Lanes) / sizeof(float); ++lane) {
       sums[lane] = std::fma(factor, factors[lane], sums[lane]);
     }
   }
+
+#if defined(__x86_64__)
+  // std::fma is very slow on a processor without FMA. The product is exact in a double, and
+  // rounding the sum twice gives the same bits, unless the double is halfway between two floats or
+  // in their subnormal range. Returns false in those cases.
+  static bool try_add_in_doubles(float factor, const Lanes& factors, Lanes& sums) {
+    using Words [[gnu::vector_size(16)]] = int32_t;
+    constexpr int32_t kHalfUlp = 1 << 28;           // In the lower word of a double.
+    constexpr int32_t kMinNormalFloat = 897 << 20;  // In its upper word.
+    const auto add_product = [&](__m128 left, __m128 right) {
+      return _mm_cvtps_pd(left) * double{factor} + _mm_cvtps_pd(right);
+    };
+    const __m128d first = add_product(factors, sums);
+    const __m128d second = add_product(_mm_movehl_ps(factors, factors), _mm_movehl_ps(sums, sums));
+    const Words lower = __builtin_shufflevector(Words(first), Words(second), 0, 2, 4, 6);
+    const Words upper =
+        __builtin_shufflevector(Words(first), Words(second), 1, 3, 5, 7) & INT32_MAX;
+    const Words is_uncertain =
+        ((lower & (2 * kHalfUlp - 1)) == kHalfUlp) | ((upper > 0) & (upper < kMinNormalFloat));
+    if (_mm_movemask_ps(__m128(is_uncertain)) != 0) [[unlikely]]
+      return false;
+    sums = _mm_movelh_ps(_mm_cvtpd_ps(first), _mm_cvtpd_ps(second));
+    return true;
+  }
+#endif
 };
 
 #if defined(__x86_64__)

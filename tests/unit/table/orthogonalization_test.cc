@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "protocol/spec_version.h"
+#include "table/matrix_products.h"
 
 namespace spotps::table {
 namespace {
@@ -96,6 +97,18 @@ TEST(OrthogonalizationTest, HasTheSameBitsOnEveryInstructionSet) {
             << row_count << " x " << column_count << ", version " << rule_version;
       }
     }
+  }
+}
+
+// Each sum is just below a point halfway between two floats, to which a double would round it.
+TEST(OrthogonalizationTest, ThePortableFusedProductRoundsOnce) {
+  for (const auto& [scale, addend] :
+       {std::pair(0x1p-12F, 1 + 0x1p-23F), std::pair(0x1p-75F, 0x1p-127F + 0x1p-149F)}) {
+    const float factor = (1 + 0x1p-23F) * scale;
+    PortableVectors::Lanes sums = {1, addend, 0, -1};
+    PortableVectors::add_fused_product(
+        factor, PortableVectors::Lanes{0, (1 - 0x1p-23F) * scale, 0, 0}, sums);
+    EXPECT_EQ(sums[1], addend);
   }
 }
 
