@@ -18,7 +18,7 @@ namespace {
 
 // The bits for each dense weight on the wire; see journal/dense-wire.md.
 constexpr uint32_t kDensePullBitCount = 8;
-constexpr uint32_t kDensePushBitCount = 8;
+constexpr uint32_t kDensePushBitCount = 4;
 
 Status make_divergence_error(std::string_view cause) {
   return make_error(ErrorCode::kFailedPrecondition,
