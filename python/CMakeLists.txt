@@ -6,7 +6,7 @@ find_package(pybind11 CONFIG REQUIRED)
 set(package_directory ${PROJECT_BINARY_DIR}/python/spotps)
 
 pybind11_add_module(spotps_native NO_EXTRAS native/module.cc native/examples.cc native/predictor.cc
-                    native/model_files.cc native/dcn_model.cc)
+                    native/model_files.cc native/dcn_model.cc native/segments.cc)
 target_link_libraries(spotps_native PRIVATE spotps_models)
 target_link_options(spotps_native PRIVATE LINKER:--exclude-libs,ALL LINKER:--as-needed)
 set_target_properties(spotps_native PROPERTIES OUTPUT_NAME _native

@@ -27,7 +27,7 @@ struct WorkerOptions {
   std::string name;
   // The number of units that the caller works on at once.
   uint32_t pipeline_depth = 1;
-  // The largest Unit::get_run_length that the caller handles. Custom jobs have no longer runs.
+  // The largest Unit::get_run_length that the caller handles. See docs/custom-jobs.md.
   uint32_t max_run_length = 1;
   // For the submitter: the session only loads a warm start, and takes no default from the
   // environment.

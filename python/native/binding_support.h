@@ -63,5 +63,6 @@ void bind_dcn_model(py::module_& module);
 void bind_examples(py::module_& module);
 void bind_model_files(py::module_& module);
 void bind_predictor(py::module_& module);
+void bind_segments(py::module_& module);
 
 }  // namespace spotps

@@ -9,6 +9,7 @@
 #include "binding_support.h"
 #include "client/runtime/encoded_access.h"
 #include "models/workload.h"
+#include "protocol/spec_version.h"
 #include "protocol/window_state.h"
 #include "spotps/worker.h"
 
@@ -102,6 +103,19 @@ std::shared_ptr<Examples> read_examples(SharedUnit& shared) {
   return nullptr;
 }
 
+pb::JobSpec parse_spec(const JobInfo& job) {
+  pb::JobSpec spec;
+  SPOTPS_CHECK(spec.ParseFromString(job.serialized_spec));
+  return spec;
+}
+
+std::vector<uint32_t> list_pull_bit_counts(const JobInfo& job) {
+  const pb::JobSpec spec = parse_spec(job);
+  std::vector<uint32_t> bit_counts(spec.tables_size());
+  std::ranges::transform(spec.tables(), bit_counts.begin(), &pb::TableSpec::pull_bit_count);
+  return bit_counts;
+}
+
 void bind_job(py::module_& module) {
   py::class_<TableInfo>(module, "TableInfo")
       .def_readonly("name", &TableInfo::name)
@@ -126,6 +140,12 @@ void bind_job(py::module_& module) {
           [](const JobInfo& job) {
             return unwrap_result(models::parse_workload(job.workload)).model().field_count();
           })
+      .def_property_readonly("quantizes_by_default",
+                             [](const JobInfo& job) {
+                               return parse_spec(job).rule_version() >=
+                                      protocol::kFirstQuantizedRuleVersion;
+                             })
+      .def("list_pull_bit_counts", &list_pull_bit_counts)
       .def("list_field_names",
            [](const JobInfo& job) { return decode_names(unwrap_result(list_field_names(job))); })
       .def_readonly("tables", &JobInfo::tables);
@@ -148,6 +168,7 @@ void bind_requests(py::module_& module) {
 void bind_unit(py::module_& module) {
   py::class_<SharedUnit>(module, "Unit")
       .def("get_partition", [](SharedUnit& shared) { return shared.get_unit().get_partition(); })
+      .def("get_run_length", [](SharedUnit& shared) { return shared.get_unit().get_run_length(); })
       .def("get_clock", [](SharedUnit& shared) { return shared.get_unit().get_clock(); })
       .def("get_attempt_id", [](SharedUnit& shared) { return shared.get_unit().get_attempt_id(); })
       .def("is_revoked", [](SharedUnit& shared) { return shared.get_unit().is_revoked(); })
@@ -196,11 +217,12 @@ void bind_unit(py::module_& module) {
 Worker connect_worker(std::string coordinators, std::string credentials_directory, std::string name,
                       uint32_t pipeline_depth, bool drain_on_sigterm, std::string spot_notice,
                       std::string spot_notice_address, uint64_t coordinator_timeout_ms,
-                      uint64_t input_memory_mib) {
+                      uint64_t input_memory_mib, bool accepts_runs) {
   WorkerOptions options{.coordinators = std::move(coordinators),
                         .credentials_directory = std::move(credentials_directory),
                         .name = std::move(name),
                         .pipeline_depth = pipeline_depth,
+                        .max_run_length = accepts_runs ? UINT32_MAX : 1,
                         .drain_on_sigterm = drain_on_sigterm,
                         .spot_notice = std::move(spot_notice),
                         .spot_notice_address = std::move(spot_notice_address),
@@ -269,6 +291,7 @@ PYBIND11_MODULE(_native, module) {
   bind_worker(module);
   bind_model_files(module);
   bind_dcn_model(module);
+  bind_segments(module);
 }
 
 }  // namespace spotps

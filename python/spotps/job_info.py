@@ -22,6 +22,7 @@ class TableInfo:
     optimizer: str
     initial_row_count: int  # The rows that a warm start has loaded.
     expiry_run_count: int = 0  # 0 if rows do not expire.
+    is_quantized: bool = False  # Its wire is int8 or int4.
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,7 @@ class JobInfo:
     validation_clock_count: int
     field_count: int  # 0 if and only if the job has no --data.
     field_names: tuple[str, ...] = ()  # By field index, which a warm start preserves.
+    quantizes_by_default: bool = False  # False in a job that a release before 0.5.0 has started.
 
 
 def convert_job_info(job: _native.JobInfo) -> JobInfo:
@@ -42,12 +44,13 @@ def convert_job_info(job: _native.JobInfo) -> JobInfo:
         table.name: TableInfo(table.name, index,
                               np.dtype("int64" if table.is_integer else "float32"),
                               table.dimension, table.update_dimension, table.stored_row_bytes,
-                              table.optimizer, table.initial_row_count, table.expiry_run_count)
-        for index, table in enumerate(job.tables)
+                              table.optimizer, table.initial_row_count, table.expiry_run_count,
+                              is_quantized=bit_count > 0)
+        for index, (table, bit_count) in enumerate(zip(job.tables, job.list_pull_bit_counts()))
     }
     return JobInfo(job.job_id, job.partition_count, job.clock_count, job.staleness_bound, job.seed,
                    tables, job.validation_clock_count, job.field_count,
-                   tuple(job.list_field_names()))
+                   tuple(job.list_field_names()), job.quantizes_by_default)
 
 
 def find_table(tables: Mapping[str, TableType], name: str) -> TableType:

@@ -61,6 +61,8 @@ class Unit:
         self._native_unit = native_unit
         self.job = job
         self.partition = native_unit.get_partition()
+        # The consecutive partitions whose rows examples has; see Worker's accepts_runs.
+        self.run_length = native_unit.get_run_length()
         self.clock = native_unit.get_clock()
         self.attempt_id = native_unit.get_attempt_id()
         self.is_validation = native_unit.is_validation()

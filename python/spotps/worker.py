@@ -46,13 +46,16 @@ class Worker:
         coordinator_timeout_seconds: The worker fails after this long without a coordinator.
         input_memory_mib: The budget for input that is read ahead. Default: half of what the
             process may use.
+        accepts_runs: In a large job with --data and dense layers, one Unit may have the rows of
+            several partitions. Default: whether the program has imported spotps.torch.
     """
 
     def __init__(self, coordinators: str | None = None, *,
                  credentials: str | os.PathLike[str] | None = None, name: str | None = None,
                  pipeline_depth: int = 1, drain_on_sigterm: bool = True,
                  spot_notice: str | None = None, spot_notice_address: str | None = None,
-                 coordinator_timeout_seconds: float = 300, input_memory_mib: int = 0) -> None:
+                 coordinator_timeout_seconds: float = 300, input_memory_mib: int = 0,
+                 accepts_runs: bool | None = None) -> None:
         self._native_worker: _native.Worker | None = None
         self._job: JobInfo | None = None
         self._pipeline_depth = pipeline_depth
@@ -64,7 +67,8 @@ class Worker:
             self._native_worker = _native.Worker(
                 coordinators or "", os.fspath(credentials or ""), name or "", pipeline_depth,
                 drain_on_sigterm, spot_notice or "", spot_notice_address or "",
-                round(coordinator_timeout_seconds * 1000), input_memory_mib)
+                round(coordinator_timeout_seconds * 1000), input_memory_mib,
+                "spotps.torch" in sys.modules if accepts_runs is None else accepts_runs)
             self._job = convert_job_info(self._native_worker.get_job())
 
     @property

@@ -1,7 +1,7 @@
 """The history of a built-in integer job, whose attempts cover runs of units.
 
-Custom workers get no runs, so the record is the workers' traces. They have each grant, push and
-answer, but not the values: reads are checked by their times, and the model by its formula.
+A custom job without input has no runs, so the record is the workers' traces. They have each grant,
+push and answer, but not the values: reads are checked by their times, and the model by its formula.
 """
 
 import math

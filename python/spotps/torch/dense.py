@@ -20,8 +20,11 @@ from spotps.torch.dense_rows import FIRST_PARAMETER_KEY, Keys, Values
 from spotps.torch.dense_version_1 import load_from_model, load_from_warm_start
 from spotps.torch.dense_version_2 import load_version_2_buffers
 from spotps.torch.matrix_packing import choose_dimension, list_matrices
-from spotps.torch.table_module import TableModule
+from spotps.torch.table_module import QUANTIZED_BIT_COUNT, TableModule
 from spotps.unit import Unit
+
+# Fewer weights are a small part of a unit's bytes, so they travel exactly.
+MIN_QUANTIZED_WEIGHT_COUNT = 1 << 16
 
 
 class Dense(TableModule):
@@ -30,6 +33,8 @@ class Dense(TableModule):
     They start from the values in the worker that commits first. Gradients go to the table's
     optimizer; a buffer keeps the value from the last commit that changed it. optimizer and options
     define the table for make_tables, as in spotps.Table.
+
+    With muon and without the option wire, the layers of a large module travel in 8 bits.
     """
 
     _layout: DenseLayout
@@ -81,11 +86,20 @@ class Dense(TableModule):
         # Each Worker has its own JobInfo, and has to observe the header itself.
         if unit.job is not self._job:
             table = find_table(unit.job.tables, self.table)
+            if table.is_quantized:
+                raise ValueError(f"table {self.table!r} has wire=int8 or int4, which would round "
+                                 "the header and buffers of a Dense module; omit the option, and "
+                                 "only the layers are quantized")
             self._layout = DenseLayout(self.module, table.dimension, table.optimizer)
             self._job = unit.job
             self._has_read_header = False
             self._initial_buffer_rows = None
         return self._layout.tensor_keys if self._has_read_header else self._layout.header_keys
+
+    def count_quantized_keys(self, unit: Unit) -> int:
+        # A frozen parameter keeps its exact values.
+        is_trained = all(parameter.requires_grad for parameter in self._layout.list_parameters())
+        return self._count_quantized_rows(unit) if self._has_read_header and is_trained else 0
 
     def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
         self._check_parameter_types()
@@ -112,7 +126,13 @@ class Dense(TableModule):
             torch.zeros_like(parameter) if parameter.grad is None else parameter.grad.to_dense()
             for parameter in layout.list_parameters())
         has_gradient = gradients.any(axis=1)
-        unit.update(self.table, layout.parameter_keys[has_gradient], gradients[has_gradient])
+        quantized_count = self._count_quantized_rows(unit)
+        for part, bit_count in [(slice(quantized_count), QUANTIZED_BIT_COUNT),
+                                (slice(quantized_count, None), 0)]:
+            if has_gradient[part].any():
+                selection: Any = slice(None) if has_gradient[part].all() else has_gradient[part]
+                unit.update(self.table, layout.parameter_keys[part][selection],
+                            gradients[part][selection], bit_count=bit_count)
         has_changed = ~np.isnan(buffer_rows).all(axis=1)
         self._assign_values(unit, layout.buffers.keys[has_changed], buffer_rows[has_changed])
         if self._initialize_table is not None:
@@ -126,6 +146,14 @@ class Dense(TableModule):
                                    layout.buffers.keys[~has_changed], layout.header_keys])
             self._assign_values(unit, keys,
                                 np.full((len(keys), layout.dimension), np.nan, np.float32))
+
+    def _count_quantized_rows(self, unit: Unit) -> int:
+        """Vectors may mix magnitudes, and adam scales each value, so neither may share a scale."""
+        row_count = self._layout.layer_row_count
+        is_quantized = (unit.job.quantizes_by_default and "wire" not in self._options
+                        and unit.job.tables[self.table].optimizer == "muon"
+                        and row_count * self._layout.dimension >= MIN_QUANTIZED_WEIGHT_COUNT)
+        return row_count if is_quantized else 0
 
     def _check_parameter_types(self) -> None:
         for name, parameter in self.module.named_parameters():

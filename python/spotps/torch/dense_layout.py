@@ -9,8 +9,9 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
-from spotps._native import max_row_matrix_count
+from spotps._native import copy_segments, max_row_matrix_count
 from spotps.torch.dense_buffers import BufferLayout, convert_buffer
 from spotps.torch.dense_rows import FIRST_HEADER_KEY, FIRST_PARAMETER_KEY, Keys, Values, make_keys
 from spotps.torch.matrix_packing import Block, list_matrices, pack_blocks
@@ -123,7 +124,8 @@ class DenseLayout:
     def encode_parameters(self, tensors: Iterable[torch.Tensor]) -> Values:
         """Returns the rows of parameter_keys for the parameters, or for their gradients."""
         rows = np.zeros((len(self.parameter_keys), self.dimension), np.float32)
-        rows.reshape(-1)[self._positions] = concatenate_tensors(tensors)
+        copy_segments(concatenate_tensors(tensors), self._value_offsets, rows, self._row_offsets,
+                      self._segment_lengths)
         return rows
 
     def encode_header_rows(self) -> Values:
@@ -132,7 +134,9 @@ class DenseLayout:
 
     def load_parameters(self, rows: Values) -> None:
         """Copies the rows of parameter_keys into the module."""
-        fill_tensors(self.list_parameters(), rows.take(self._positions))
+        values = np.empty(int(self._segment_lengths.sum()), np.float32)
+        copy_segments(rows, self._row_offsets, values, self._value_offsets, self._segment_lengths)
+        fill_tensors(self.list_parameters(), values)
 
     def load_tensors(self, rows: Values) -> None:
         """Copies the rows of tensor_keys into the module."""
@@ -149,22 +153,29 @@ class DenseLayout:
         parameters = self.list_parameters()
         offsets = np.cumsum([0, *(tensor.numel() for tensor in parameters)])
         # The position of each parameter value among the values of the parameter rows.
-        self._positions = np.arange(offsets[-1], dtype=np.int64)
+        positions = np.arange(offsets[-1], dtype=np.int64)
         self._descriptors = np.zeros((-(-offsets[-1] // self.dimension), 0), np.float32)
         layer_offsets = set()
+        self.layer_row_count = 0  # Of the first rows, which have only the matrices of layers.
         if self._is_windowed:
             matrices = list_matrices(self._module, parameters, layer_weights)
             layer_offsets = {matrix.indexes[0, 0] for matrix in matrices if matrix.is_layer}
-            self._place_blocks(pack_blocks(matrices, self.dimension))
+            self._place_blocks(pack_blocks(matrices, self.dimension), positions)
         self._layer_flags = [offset in layer_offsets for offset in offsets[:-1]]
-        self._position_digest = compute_digest(self._positions.tobytes())
+        self._position_digest = compute_digest(positions.tobytes())
+        # A segment is consecutive both among the parameter values and in the rows.
+        starts = np.flatnonzero(np.diff(positions, prepend=-2) != 1)
+        self._value_offsets, self._row_offsets, self._segment_lengths = np.array(
+            [starts, positions[starts], np.diff(starts, append=len(positions))], np.uint64)
         self.parameter_keys = make_keys(FIRST_PARAMETER_KEY, len(self._descriptors), 1)
 
-    def _place_blocks(self, rows: Sequence[Sequence[Block]]) -> None:
+    def _place_blocks(self, rows: Sequence[Sequence[Block]], positions: NDArray[np.int64]) -> None:
         self._descriptors = np.zeros((len(rows), 4 * max_row_matrix_count), np.float32)
         for row_index, blocks in enumerate(rows):
             position = row_index * self.dimension
             for descriptor, block in zip(self._descriptors[row_index].reshape(-1, 4), blocks):
                 descriptor[:] = *block.indexes.shape, block.step_scale, block.decay_scale
-                self._positions[block.indexes.ravel()] = position + np.arange(block.indexes.size)
+                positions[block.indexes.ravel()] = position + np.arange(block.indexes.size)
                 position += block.indexes.size
+            if all(block.is_layer for block in blocks):  # list_matrices puts the layers first.
+                self.layer_row_count = row_index + 1

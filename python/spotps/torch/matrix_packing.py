@@ -26,6 +26,10 @@ class Block:
     step_scale: float
     decay_scale: float  # Positive only if the last column is a bias.
 
+    @property
+    def is_layer(self) -> bool:
+        return self.decay_scale != 0
+
 
 @dataclass(frozen=True)
 class Matrix:

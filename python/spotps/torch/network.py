@@ -4,13 +4,18 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Iterator
+from typing import Any
 
+import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from spotps.cluster import Table
+from spotps.job_info import find_table
 from spotps.model import Model
 from spotps.torch.dense import Dense
-from spotps.torch.table_module import ROWS_NAME, TableModule, list_stored_parameters
+from spotps.torch.table_module import (QUANTIZED_BIT_COUNT, ROWS_NAME, TableModule,
+                                       list_stored_parameters)
 from spotps.unit import Unit
 
 
@@ -73,6 +78,24 @@ def allow_single_row(network: torch.nn.Module, cleanup: contextlib.ExitStack) ->
             cleanup.enter_context(module.register_forward_pre_hook(select_mode))
 
 
+def pull_known_rows(modules: list[TableModule], unit: Unit) -> dict[str, NDArray[Any]]:
+    """Returns the rows of the known keys by table, in one round trip."""
+    known_keys = {module.table: (keys, module.count_quantized_keys(unit)) for module in modules
+                  if (keys := module.list_known_keys(unit)) is not None}
+    rows, requests, outputs = {}, [], []
+    for name, (keys, quantized_count) in known_keys.items():
+        table = find_table(unit.job.tables, name)
+        rows[name] = np.empty((len(keys), table.dimension), table.dtype)
+        for part, bit_count in [(slice(quantized_count), QUANTIZED_BIT_COUNT),
+                                (slice(quantized_count, None), 0)]:
+            if len(keys[part]) > 0:
+                requests.append((name, keys[part], bit_count))
+                outputs.append(rows[name][part])
+    for pull, output in zip(unit._start_pulls(requests), outputs):
+        pull._native_pull.wait(output)
+    return rows
+
+
 @contextlib.contextmanager
 def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
     """Makes network read through unit, and at the end buffers its gradients as unit's updates.
@@ -82,8 +105,7 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
     modules = list_table_modules(network)
     check_parameters_are_stored(network, modules)
     unstored_names = list_unstored_statistics(network, modules)
-    rows = unit.pull_tables({module.table: keys for module in modules
-                             if (keys := module.list_known_keys(unit)) is not None})
+    rows = pull_known_rows(modules, unit)
     with contextlib.ExitStack() as cleanup:
         if unit.is_validation:
             for submodule in network.modules():

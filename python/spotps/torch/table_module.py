@@ -15,6 +15,7 @@ from spotps.unit import Unit
 
 # The name of the parameter that has a unit's rows of a sparse table.
 ROWS_NAME = "table_rows"
+QUANTIZED_BIT_COUNT = 8
 
 
 def list_stored_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
@@ -43,6 +44,10 @@ class TableModule(torch.nn.Module):
     def list_known_keys(self, unit: Unit) -> NDArray[np.uint64] | None:
         """Returns the keys that can be pulled before the forward pass, if any."""
         return None
+
+    def count_quantized_keys(self, unit: Unit) -> int:
+        """Returns how many of the first known keys are pulled with QUANTIZED_BIT_COUNT bits."""
+        return 0
 
     def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
         """Makes the module read through unit. rows has those of the known keys, by table."""

@@ -12,6 +12,7 @@
 #include "models/custom/custom_manifest.h"
 #include "models/run_builder.h"
 #include "protocol/in_flight_limit.h"
+#include "protocol/quantized_rows.h"
 #include "protocol/table_spec.h"
 #include "protocol/window_state.h"
 #include "submit/planning/plan_predictive_job.h"
@@ -176,6 +177,36 @@ Status fit_long_rows(JobOptions options, pb::Workload& workload, pb::JobSpec& sp
   return {};
 }
 
+// Every attempt pulls and pushes all dense layers, so a fleet that is too small to use the units
+// that may be in flight merges them. A run is no larger than a unit may be.
+void plan_runs(const JobOptions& options, const pb::Workload& workload, pb::JobSpec& spec) {
+  if (options.unit_size || options.partition_count || options.policy != pb::POLICY_REASSIGN ||
+      std::ranges::none_of(spec.tables(), protocol::is_windowed, &pb::TableSpec::optimizer)) {
+    return;
+  }
+  const double unit_feature_count =
+      std::max(spec.estimated_example_count() * workload.manifest().mean_feature_count() /
+                   spec.partition_count() / spec.clock_count(),
+               1.0);
+  spec.mutable_scheduling()->set_max_run_length(
+      std::min<double>(kMaxUnitFeatureCount / unit_feature_count, spec.partition_count()));
+}
+
+// A table whose rows start at random holds no exact data. Only a large job, which has runs, gains
+// from fewer bytes.
+void quantize_embeddings(const JobOptions& options, pb::JobSpec& spec) {
+  constexpr uint32_t kMinDimension = 8;
+  if (spec.scheduling().max_run_length() <= 1) return;
+  for (int index = 0; index < spec.tables_size(); ++index) {
+    pb::TableSpec& table = *spec.mutable_tables(index);
+    if (table.optimizer() == pb::OPTIMIZER_DAMPED_ADAGRAD && table.dimension() >= kMinDimension &&
+        table.column_groups(0).initial_stddev() > 0 && !has_option(options.tables[index], "wire")) {
+      table.set_pull_bit_count(protocol::kMaxQuantizedBitCount);
+      table.set_push_bit_count(protocol::kMaxQuantizedBitCount);
+    }
+  }
+}
+
 // A worker may skip a table in any epoch, so every epoch counts, and each starts from 0.
 void plan_admission(uint32_t epoch_count, pb::JobSpec& spec) {
   const auto has_admission = [](const pb::TableSpec& table) { return table.admission_count() > 1; };
@@ -226,6 +257,8 @@ Status plan_custom_job(const JobOptions& options, const std::string& scratch_dir
     RETURN_IF_ERROR(choose_order(options, scratch_directory, spec, workload));
     RETURN_IF_ERROR(fit_long_rows(options, workload, spec));
     plan_admission(workload.layout().epoch_count(), spec);
+    plan_runs(options, workload, spec);
+    quantize_embeddings(options, spec);
     plan_splits(workload, spec);
   }
   if (std::ranges::none_of(spec.tables(), takes_gradients)) return {};
