@@ -47,6 +47,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A server on all its cores](server-threads.md)
 - [A network thread for the server, and TLS on memory](server-network-thread.md)
 - [When to replace a server, and where its replicas go](replica-placement.md)
+- [Restart in place, with log-only replicas](restart-in-place.md)
+- [Zones and three replicas](zones.md)
 - [Replicas in proportion to CPU speed](server-speeds.md)
 - [Placement by measured capacity](degraded-servers.md)
 - [Admission instead of eviction](admission.md)

@@ -16,6 +16,7 @@
 #include "cli/command.h"
 #include "cli/connection_options.h"
 #include "cli/heap_retention.h"
+#include "client/spot_notice/notice_poller.h"
 #include "migration/file_conversion.h"
 #include "net/address.h"
 #include "net/threaded_transport.h"
@@ -28,6 +29,7 @@ namespace spotps::cli {
 namespace {
 
 struct ServerArguments {
+  client::NoticePollerOptions spot_notice;
   ConnectionOptions connection;
   std::string listen_address;
   int checkpoint_interval_ms = 0;
@@ -125,6 +127,15 @@ Status run_server(const ServerArguments& arguments) {
       std::bind_front(&net::LockingExecutor::submit_computation, &executor);
   options.dispatch_task = std::bind_front(&net::LockingExecutor::dispatch, &executor);
 
+  std::atomic<bool> has_notice = false;
+  options.has_revocation_notice = [&has_notice] { return has_notice.load(); };
+  std::jthread notice_poller;
+  if (!arguments.spot_notice.provider.empty()) {
+    ASSIGN_OR_RETURN(
+        notice_poller,
+        client::start_notice_poller(arguments.spot_notice, [&has_notice] { has_notice = true; }));
+  }
+
   Status exit_status;
   server::ServerNode node(options, executor, *transport, file_system, [&](Status status) {
     exit_status = std::move(status);
@@ -172,6 +183,11 @@ void add_server_command(CLI::App& app) {
                   "Grants stop while unapplied updates take more memory than this (default: 2GiB)")
       ->type_name("SIZE")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true).description(""));
+  command.add_option(
+      "--spot-notice", arguments->spot_notice.provider,
+      "Move the replicas away on the revocation notice of this cloud: aws, gcp or azure");
+  command.add_option("--spot-notice-address", arguments->spot_notice.address,
+                     "Base URL of the metadata service (default: the provider's own)");
   add_checkpoint_interval_option(command, arguments->checkpoint_interval_ms);
   uint32_t& thread_count = arguments->server.compute_pool.thread_count;
   thread_count = std::min(base::get_cpu_count(), 16);

@@ -37,6 +37,10 @@ struct PlacementOptions {
   uint32_t max_move_count = 16;
   // Grants stop while a synced replica is this many batches behind the log.
   uint64_t max_apply_lag = 2000;
+  // The copy of a lost server's replicas waits for its restart: a second for every this many bytes
+  // of them, up to max_restart_wait. See journal/restart-in-place.md.
+  double restart_wait_bytes_per_second = 8 << 20;
+  base::Duration max_restart_wait = rpc::kRecoveryTimeout;
 };
 
 struct CoordinatorOptions {

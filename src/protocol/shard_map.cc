@@ -50,6 +50,12 @@ std::vector<ServerId> list_holders(const pb::ShardMap::Shard& shard) {
   return holders;
 }
 
+bool is_awaited(const pb::ShardMap::Shard& shard, ServerId server_id) {
+  return std::ranges::any_of(shard.replicas(), [&](const pb::ShardMap::Replica& replica) {
+    return replica.has_absent_server_id() && replica.absent_server_id() == server_id;
+  });
+}
+
 std::vector<int> count_replicas(const pb::ShardMap& map) {
   std::vector<int> replica_counts(map.servers_size());
   for (const auto& shard : map.shards()) {

@@ -31,6 +31,9 @@ const pb::ShardMap::Replica* find_replica(const pb::ShardMap::Shard& shard, Serv
 // Returns the servers that may have the shard's data: current replicas first, then retired ones.
 std::vector<ServerId> list_holders(const pb::ShardMap::Shard& shard);
 
+// Returns whether a log-only replica of the shard waits for server_id.
+bool is_awaited(const pb::ShardMap::Shard& shard, ServerId server_id);
+
 // Returns the number of current replicas on each server.
 std::vector<int> count_replicas(const pb::ShardMap& map);
 

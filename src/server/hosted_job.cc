@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "server/services/slice_service.h"
+
 namespace spotps::server {
 
 HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLog& log,
@@ -15,6 +17,7 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
                 [this] {
                   pulls_.answer_ready_pulls();
                   storage_.continue_replay();
+                  slice_fetcher_.request_missing_slices();
                 }),
       storage_(context_, replicas_, job_directory, std::move(on_log_conflict),
                [this, on_first = std::move(on_first_measurement)]() mutable {
@@ -34,6 +37,9 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
 
 void HostedJob::handle_request(Request request) {
   const pb::Message& message = request.message;
+  if (slice_fetcher_.owns_connection(request.connection))
+    return slice_fetcher_.handle_reply(request.connection, message, request.payload);
+  if (message.has_slice_reply()) return;  // Its connection has timed out.
   if (message.has_snapshot_reply() || message.has_replica_query_reply() || message.has_refusal()) {
     catch_up_.handle_reply(request.connection, message, std::move(request.payload));
     return;
@@ -57,6 +63,10 @@ Status HostedJob::dispatch_request(const Request& request) {
     case pb::Message::kSnapshotRequest:
       snapshots_.handle_snapshot_request(request);
       return {};
+    case pb::Message::kSliceRequest:
+      answer_slice_request(request, replicas_, context_.get_options().snapshot_chunk_bytes,
+                           transport_);
+      return {};
     case pb::Message::kUploadRequest:
       return exports_.handle_upload_request(request);
     case pb::Message::kLookupRequest:
@@ -73,11 +83,13 @@ Status HostedJob::dispatch_request(const Request& request) {
 
 void HostedJob::end(base::Task on_idle) {
   catch_up_.close_connections();
+  slice_fetcher_.close_connections();
   context_.end_job(std::move(on_idle));
 }
 
 void HostedJob::handle_close(net::ConnectionId connection) {
   catch_up_.handle_close(connection);
+  slice_fetcher_.handle_close(connection);
   pulls_.handle_close(connection);
   snapshots_.handle_close(connection);
 }
@@ -87,6 +99,7 @@ pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   if (storage_.is_recovered()) log_.advance_base(replicas_.get_lowest_applied_index());
   replicas_.start_sweeps();
   storage_.run_maintenance(disk_server_count);
+  slice_fetcher_.run_maintenance();
   pulls_.check_all_pulls();
   retained_pulls_.drop_decided_attempts(log_);
   stages_.run_maintenance();
@@ -99,13 +112,19 @@ pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   report.set_received_index(log_.get_last_index());
   replicas_.fill_report(report);
   catch_up_.fill_report(report);
+  slice_fetcher_.fill_report(report);
   const WriteAheadLog& wal = storage_.get_wal();
   report.set_staged_bytes(report.staged_bytes() + wal.get_queued_bytes() +
                           stages_.count_waiting_bytes());
   storage_.fill_report(report);
-  report.set_overloaded(report.staged_bytes() >
-                            storage_.compute_staging_budget(report.staged_bytes()) ||
+  const uint64_t budgeted_bytes =
+      report.staged_bytes() - replicas_.get_staged_updates().get_log_only_byte_count();
+  report.set_overloaded(budgeted_bytes > storage_.compute_staging_budget(budgeted_bytes) ||
                         storage_.is_overloaded());
+  if (const pb::ServerResources& resources = report.resources(); report.has_resources()) {
+    replicas_.limit_log_only_slices(
+        resources.exhausted_resource().empty() ? resources.stage_budget().total_bytes() : 0);
+  }
   // These are bounded, and so cause no overload.
   report.set_staged_bytes(report.staged_bytes() + replicas_.get_queued_bytes());
   report.set_sync_stall_ms(wal.get_stall_duration() / std::chrono::milliseconds(1));

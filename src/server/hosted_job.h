@@ -3,6 +3,7 @@
 #include <string>
 
 #include "server/replication/catch_up.h"
+#include "server/replication/slice_fetcher.h"
 #include "server/replication/storage_manager.h"
 #include "server/services/export_service.h"
 #include "server/services/pull_service.h"
@@ -49,6 +50,7 @@ class HostedJob {
   ReplicaSet replicas_;
   StorageManager storage_;
   CatchUp catch_up_;
+  SliceFetcher slice_fetcher_{context_, transport_, replicas_};
   RetainedPulls retained_pulls_;
   PullService pulls_;
   StageService stages_;

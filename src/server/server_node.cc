@@ -114,7 +114,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     hello.set_zone(get_options().zone);
     hello.set_process_nonce(process_nonce_);
     hello.set_speed(speed_);
-    hello.set_is_draining(is_draining_);
+    hello.set_is_draining(is_draining_ || get_options().has_revocation_notice());
     hello.set_can_rename(get_options().has_default_name && !has_job_files_);
     hello.set_has_default_name(get_options().has_default_name);
     hello.set_file_system_id(get_options().file_system_id);
@@ -180,6 +180,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
       message.set_job_id(job_->get_job_id());
       pb::ServerReport& report = *message.mutable_server_report() =
           job_->run_maintenance(disk_server_count_);
+      report.set_requests_drain(get_options().has_revocation_notice());
       if (report.has_resources()) {
         report.mutable_resources()->set_cpu_seconds(context_.get_options().measure_cpu_seconds());
         report.mutable_resources()->set_busy_seconds(get_options().measure_busy_seconds());

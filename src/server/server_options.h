@@ -106,6 +106,8 @@ struct ServerOptions {
 
   // Called on a background thread after a job's rows have been freed.
   std::function<void()> release_free_memory = [] {};
+  // Once it returns true, the server asks to be drained.
+  std::function<bool()> has_revocation_notice = [] { return false; };
   std::function<double()> measure_cpu_seconds = [] { return 0.0; };
   // The integral of the CPU utilization over time; see base::CpuLoadMeter.
   std::function<double()> measure_busy_seconds = [] { return 0.0; };

@@ -9,6 +9,7 @@ import pytest
 
 from dashboard_page import open_page
 from harness import BackgroundProcess, TrainProcess, make_command
+from metadata_server import run_metadata_server
 
 LOG_TAIL_LENGTH = 2000
 
@@ -64,3 +65,9 @@ def page():
     """A DashboardPage."""
     with open_page() as dashboard_page:
         yield dashboard_page
+
+
+@pytest.fixture
+def metadata_server():
+    with run_metadata_server() as server:
+        yield server

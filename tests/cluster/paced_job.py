@@ -132,3 +132,12 @@ def signal_pids(pids, signal_number):
 def kill_and_wait(pids):
     signal_pids(pids, signal.SIGKILL)
     wait_until(lambda: not any(map(is_running, pids)), "the killed processes end")
+
+
+def erase_server_disks(processes):
+    """Kills the servers of these cluster.json entries at once. They restart on empty disks."""
+    pids = [process["pid"] for process in processes]
+    pause_processes(pids)
+    for process in processes:
+        shutil.rmtree(process["data_directory"])
+    kill_and_wait(pids)

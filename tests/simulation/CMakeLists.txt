@@ -17,7 +17,7 @@ target_link_libraries(failure_cases_test PRIVATE spotps_simulation GTest::gmock 
 spotps_add_test(failure_cases_test 8)
 
 add_executable(coordinator_faults_test coordinator_faults_test.cc coordinator_protocol_test.cc
-               commit_group_test.cc log_size_test.cc zones_test.cc)
+               commit_group_test.cc log_size_test.cc restart_test.cc zones_test.cc)
 target_link_libraries(coordinator_faults_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 spotps_add_test(coordinator_faults_test 4)
 

@@ -33,6 +33,8 @@ void add_result(const RunResult& result, RunResult& totals) {
   totals.rejected_push_count += result.rejected_push_count;
   totals.term_count += result.term_count;
   totals.map_version_count += result.map_version_count;
+  totals.log_only_replica_count += result.log_only_replica_count;
+  totals.slice_reply_count += result.slice_reply_count;
   totals.simulated_seconds += result.simulated_seconds;
 }
 
@@ -85,6 +87,8 @@ int main(int argc, char** argv) {
   fmt::print("{:.1f} simulated hours, {} faults, {} disk losses, {} terms, {} map versions, ",
              totals.simulated_seconds / 3600, totals.fault_count, totals.disk_loss_count,
              totals.term_count, totals.map_version_count);
+  fmt::print("{} log-only replicas, {} replies with slices, ", totals.log_only_replica_count,
+             totals.slice_reply_count);
   fmt::print("{} rejected pushes\n{} passed, {} failed\n", totals.rejected_push_count, passed_count,
              failed_count);
   return failed_count == 0 ? 0 : 1;

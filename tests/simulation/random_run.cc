@@ -62,6 +62,11 @@ ClusterShape draw_shape(Simulator& simulator, bool is_workers_only, uint64_t job
 void draw_replication(Simulator& simulator, ClusterShape& shape) {
   shape.replica_count = simulator.draw_integer(2, 3);
   shape.server_count = simulator.draw_integer(shape.replica_count, 6);
+  // A server has a few kilobytes of rows.
+  if (simulator.draw_boolean(0.8)) {
+    shape.coordinator_options.placement.restart_wait_bytes_per_second =
+        1 << simulator.draw_integer(0, 8);
+  }
   shape.zone_count = simulator.draw_boolean(0.6) ? simulator.draw_integer(2, 3) : 0;
 }
 
@@ -102,7 +107,7 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   shape.validation_clock_count = seed % 4 == 1 ? 1 : 0;
   // Every second thousand seeds have input.
   if ((seed - 1) / 1000 % 2 == 1) shape.split_length = 4 * simulator.draw_integer(0, 4);
-  // Every second four thousand seeds vary the zones and replicas.
+  // Every second four thousand seeds vary the zones and replicas, and wait for restarts.
   if ((seed - 1) / 4000 % 2 == 1) draw_replication(simulator, shape);
   SimulatedCluster cluster(simulator, shape);
   RandomFaults faults(cluster, is_workers_only);
@@ -127,6 +132,8 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
           .rejected_push_count = cluster.get_checker().count_outcomes(PushOutcome::kRejected),
           .term_count = cluster.get_job_state().get_term().term(),
           .map_version_count = cluster.get_job_state().get_shard_map().version(),
+          .log_only_replica_count = cluster.log_only_replica_count,
+          .slice_reply_count = cluster.slice_reply_count,
           .simulated_seconds = base::to_seconds(simulator.now() - start_time)};
 }
 

@@ -16,6 +16,8 @@ struct RunResult {
   uint64_t rejected_push_count = 0;
   uint64_t term_count = 0;
   uint64_t map_version_count = 0;
+  uint64_t log_only_replica_count = 0;
+  uint64_t slice_reply_count = 0;
   double simulated_seconds = 0;
 };
 

@@ -96,9 +96,11 @@ class Scenario {
     cluster.start_host(server);
   }
 
+  // Stops both ways to catch up.
   void drop_snapshots() {
-    set_action(PacketAction::kDrop,
-               [](const Packet& packet) { return packet.message.has_snapshot_request(); });
+    set_action(PacketAction::kDrop, [](const Packet& packet) {
+      return packet.message.has_snapshot_request() || packet.message.has_slice_request();
+    });
   }
 
   bool is_failure_expected = false;

@@ -301,6 +301,7 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   options.coordinator_addresses = list_coordinator_addresses();
   options.data_directory = "/data";
   options.measure_free_memory = [&host](bool) { return host.free_memory_bytes; };
+  options.has_revocation_notice = [&host] { return host.has_revocation_notice; };
   options.measure_busy_seconds = [&host] { return host.measure_busy_seconds(); };
   options.open_upload_directory = [this](const auto&...) {
     return submitter.bucket.open_directory();
@@ -382,6 +383,7 @@ void SimulatedCluster::observe_packet(const Packet& packet) {
     std::ranges::find(workers, packet.receiver, &Host::name)->welcomed_job_id =
         packet.message.job_id();
   }
+  if (!packet.message.slice_reply().attempt_ids().empty()) ++slice_reply_count;
   const pb::LogUpdate& update = packet.message.log_update();
   if (update.snapshot().log_index() > job_state_.get_log_index()) {
     job_state_ = *protocol::JobState::restore(update.snapshot());
@@ -399,6 +401,11 @@ void SimulatedCluster::observe_batch(const std::string& serialized_batch) {
   }
   if (batch.index() <= job_state_.get_log_index()) return;
   if (simulator.is_tracing) simulator.trace("LOG " + batch.ShortDebugString());
+  for (const pb::LogRecord& record : batch.records()) {
+    log_only_replica_count +=
+        std::ranges::count_if(record.shard_map_changed().placements(),
+                              &pb::ShardMapChanged::Placement::has_absent_server_id);
+  }
   const Status status = job_state_.apply_batch(serialized_batch).status();
   if (!status.ok()) simulator.report_violation(status.message());
 }

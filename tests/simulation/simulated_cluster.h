@@ -43,6 +43,7 @@ struct Host {
   bool has_wrong_name = false;  // Each of its processes then has a new name.
   bool is_loader = false;
   std::string zone;
+  bool has_revocation_notice = false;
   std::unique_ptr<SimulatedDisk> disk;
   uint64_t free_memory_bytes = uint64_t{1} << 40;
   std::function<double()> measure_busy_seconds = [] { return 0.0; };
@@ -123,6 +124,8 @@ class SimulatedCluster {
   std::deque<Host> coordinators;
   std::deque<Host> servers;
   std::deque<Host> workers;
+  uint64_t log_only_replica_count = 0;
+  uint64_t slice_reply_count = 0;  // Those that are not empty.
 
   // If set, it gets each process's error, which is then no violation.
   std::function<void(Host&, const Status&)> on_failure;

@@ -22,7 +22,8 @@ SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": S
                       "paused_splits": PausedSplitSequence}
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
-             "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS, "zones", "three_replicas")
+             "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS, "zones", "three_replicas",
+             "restarts_in_place")
 SHORT_CHECKPOINT_INTERVAL_MS = 200
 LARGE_UPDATE_PROBABILITY = 0.1
 SMALL_DISK_BYTES = 512 << 20
@@ -67,6 +68,10 @@ def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> 
         return replace(spec, clock_count=spec.clock_count // 2,
                        large_update_probability=LARGE_UPDATE_PROBABILITY,
                        server_disk_bytes=SMALL_DISK_BYTES)
+    if scenario == "restarts_in_place":
+        return replace(spec, clock_count=spec.clock_count // 2,
+                       large_update_probability=LARGE_UPDATE_PROBABILITY,
+                       expected_log_pattern="takes back [1-9]")
     if scenario == "zones":
         return replace(spec, server_count=6, train_options=("--zones=3",))
     if scenario == "three_replicas":

@@ -1,6 +1,7 @@
 """Runs one job under the fault tool, interrupts and resumes it, and collects its history."""
 
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -61,6 +62,7 @@ class RunSpec:
     server_disk_bytes: int | None = None
     server_count: int = SERVER_COUNT
     train_options: tuple[str, ...] = ()
+    expected_log_pattern: str = ""  # Shows that the run has covered what it is for.
 
     def get_name(self) -> str:
         transport = "tls" if self.uses_tls else "tcp"
@@ -95,6 +97,10 @@ class Recording:
         self.notes += [f"missed {interruption.phase}" for interruption in self._interruptions]
         if self._spec.server_disk_bytes:
             self.violations += check_disk_use(self.output_directory / "logs")
+        if not any(re.search(self._spec.expected_log_pattern, path.read_text())
+                   for path in (self.output_directory / "logs").glob("coordinator-*.log")):
+            self.violations.append(Violation(
+                "missing_coverage", f"no coordinator logged {self._spec.expected_log_pattern!r}"))
         if not (self.output_directory / "model").exists():
             self.violations.append(Violation("unfinished", f"see {self._directory}/train.log"))
             return False

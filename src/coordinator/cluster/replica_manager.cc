@@ -44,6 +44,8 @@ void ReplicaManager::tick() {
     slow_check_time_ = context_.get_running_time();
     assessor_.update_shares(gate_.list_overload_reasons());
     assessor_.update_speeds();
+    drain_revoked_servers();
+    append_change(log_only_.end_waits(get_map(), context_.get_running_time()));
     replace_replicas();
     rebalance_replicas();
     log_.allow_truncation(find_truncation_limit());
@@ -219,6 +221,18 @@ bool ReplicaManager::update_lost_holders() {
   return true;
 }
 
+// A drain that is refused is tried again, because a new server may make room for it.
+void ReplicaManager::drain_revoked_servers() {
+  for (int server_id = 0; server_id < get_map().servers_size(); ++server_id) {
+    const pb::ShardMap::Server& server = get_map().servers(server_id);
+    const ServerHealth& health = servers_.get_servers()[server_id];
+    if (health.liveness == Liveness::kLive && health.report.requests_drain() &&
+        !server.draining() && drain_server(server.name()).ok()) {
+      spdlog::info("server {} has a revocation notice, and is drained", server.name());
+    }
+  }
+}
+
 void ReplicaManager::replace_replicas() {
   if (context_.get_running_time() < mass_failure_end_time_) return;
   const std::vector<ServerCapacity> capacities = assessor_.list_capacities();
@@ -233,6 +247,7 @@ void ReplicaManager::replace_replicas() {
   Replacements replacements =
       plan_replacements(get_map(), capacities, assessor_.list_shard_weights());
   lacks_capacity_ = replacements.lacks_capacity;
+  log_only_.defer_copies(get_map(), replacements.change);
   append_change(std::move(replacements.change));
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "coordinator/cluster/grant_gate.h"
+#include "coordinator/cluster/log_only_policy.h"
 #include "coordinator/cluster/server_assessor.h"
 #include "coordinator/job/worker_sessions.h"
 #include "coordinator/log/log_writer.h"
@@ -58,6 +59,7 @@ class ReplicaManager {
 
   void make_first_map();
   bool update_lost_holders();
+  void drain_revoked_servers();
   void replace_replicas();
   void rebalance_replicas();
   void append_change(pb::ShardMapChanged change);
@@ -70,6 +72,8 @@ class ReplicaManager {
   const WorkerSessions& workers_;
   ServerAssessor assessor_;
   GrantGate gate_;
+  LogOnlyPolicy log_only_{context_.options.placement, servers_.get_servers(),
+                          assessor_.get_shares()};
   // The latest consecutive versions of the map that rebalance_replicas made.
   uint64_t first_rebalanced_version_ = 0;
   uint64_t last_rebalanced_version_ = 0;

@@ -4,8 +4,18 @@
 #include <set>
 
 #include "protocol/messaging.h"
+#include "protocol/shard_map.h"
 
 namespace spotps::coordinator {
+namespace {
+
+bool is_awaited(const pb::ShardMap& map, protocol::ServerId server_id) {
+  return std::ranges::any_of(map.shards(), [&](const pb::ShardMap::Shard& shard) {
+    return protocol::is_awaited(shard, server_id);
+  });
+}
+
+}  // namespace
 
 void ServerMonitor::reset() {
   for (Contact& contact : contacts_) close_probe(contact);
@@ -56,7 +66,8 @@ void ServerMonitor::handle_session_start(protocol::ServerId server_id, const pb:
     contacts_[server_id].detector = make_detector();
   }
   server.liveness = Liveness::kLive;
-  server.is_port_closed = false;
+  server.is_port_closed = server.is_machine_unreachable = false;
+  contacts_[server_id].probe_timeout_count = 0;
   server.descriptor_limit = hello.descriptor_limit();
   server.file_system_id = hello.file_system_id();
   server.speed = std::isnormal(hello.speed()) && hello.speed() > 0 ? hello.speed() : 1;
@@ -100,11 +111,14 @@ void ServerMonitor::handle_close(net::ConnectionId connection) {
   if (contact == contacts_.end()) return;
   contact->probe = 0;
   const auto server_id = static_cast<protocol::ServerId>(contact - contacts_.begin());
+  const bool has_timed_out =
+      context_.executor.now() - contact->connect_time >= net::kConnectTimeout;
+  contact->probe_timeout_count = has_timed_out ? contact->probe_timeout_count + 1 : 0;
+  servers_[server_id].is_machine_unreachable =
+      contact->probe_timeout_count * net::kConnectTimeout >= rpc::kReassignmentDeadline;
   // A connection that has timed out is only more silence, which the detector judges.
-  if (servers_[server_id].liveness != Liveness::kLost &&
-      context_.executor.now() - contact->connect_time >= net::kConnectTimeout) {
+  if (servers_[server_id].liveness != Liveness::kLost && has_timed_out)
     return start_probe(*contact);
-  }
   servers_[server_id].is_port_closed = true;
   mark_lost(server_id, "its session has closed and connections to it fail");
 }
@@ -123,8 +137,11 @@ void ServerMonitor::tick(const protocol::JobState& state, protocol::LogIndex dur
       contact.await_time = now;
     }
     server.log_delay = now - contact.await_time;
-    if (server.liveness == Liveness::kLost) continue;
-    if (contact.detector.has_failed(now)) {
+    if (server.liveness == Liveness::kLost) {
+      if (contact.probe == 0 && now - contact.ping_time >= rpc::kNodeTimeout &&
+          is_awaited(state.get_shard_map(), server_id))
+        start_probe(contact);
+    } else if (contact.detector.has_failed(now)) {
       mark_lost(server_id, fmt::format("no heartbeat for {:.1f} s",
                                        base::to_seconds(server.silence_duration)));
     } else if (contact.probe != 0 && now - contact.ping_time >= rpc::kHeartbeatInterval) {
@@ -177,6 +194,7 @@ void ServerMonitor::mark_lost(protocol::ServerId server_id, std::string reason) 
 }
 
 void ServerMonitor::start_probe(Contact& contact) {
+  close_probe(contact);
   contact.connect_time = context_.executor.now();
   contact.probe = context_.transport.connect(contact.probe_address, net::PeerRole::kServer);
   send_ping(contact);

@@ -20,6 +20,8 @@ enum class Liveness {
 struct ServerHealth {
   Liveness liveness = Liveness::kUnknown;
   bool is_port_closed = false;  // Since its last session. It is then lost too.
+  // It is lost, and for a while its machine has neither accepted nor refused a connection.
+  bool is_machine_unreachable = false;
   bool is_suspected = false;
   bool is_silence_shared = false;  // It and a server of another machine fell silent together.
   base::Duration silence_duration{};
@@ -79,6 +81,7 @@ class ServerMonitor {
     std::string probe_address;
     base::TimePoint connect_time;  // The executor's, like the transport's timeout.
     base::TimePoint ping_time;
+    int probe_timeout_count = 0;           // Consecutive ones.
     protocol::LogIndex awaited_index = 0;  // It was durable at await_time.
     base::TimePoint await_time;
     int restart_count = 0;

@@ -69,6 +69,9 @@ class ShareController {
   // one.
   bool are_most_irregular() const { return are_most_irregular_; }
 
+  // For a server that takes back its replicas after a restart.
+  void restore_whole_share(protocol::ServerId server_id) { servers_[server_id].share = 1; }
+
   // In [0, 1].
   double get_share(protocol::ServerId server_id) const {
     return server_id < servers_.size() ? servers_[server_id].share : 0;

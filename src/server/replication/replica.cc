@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/shard_map.h"
+
 namespace spotps::server {
 
 Replica::Replica(protocol::ShardId shard, const RetainedLog& log,
@@ -12,8 +14,13 @@ Replica::Replica(protocol::ShardId shard, const RetainedLog& log,
       applied_{.index = log.get_state().get_created_index()},
       checkpoint_index_(applied_.index) {}
 
-void Replica::set_placement(const pb::ShardMap::Replica* placement) {
+void Replica::set_placement(const pb::ShardMap::Shard& shard, protocol::ServerId server_id) {
+  const pb::ShardMap::Replica* const placement = protocol::find_replica(shard, server_id);
   placement_ = placement != nullptr ? std::optional(*placement) : std::nullopt;
+  has_full_log_ &= placement != nullptr && placement->has_absent_server_id();
+  is_awaited_ = protocol::is_awaited(shard, server_id);
+  has_synced_partner_ = std::ranges::any_of(
+      shard.replicas(), [&](const auto& other) { return &other != placement && other.synced(); });
 }
 
 void Replica::start_recovery() {

@@ -24,10 +24,23 @@ class Replica {
   protocol::LogIndex get_applied_index() const { return applied_.index; }
   protocol::LogIndex get_checkpoint_index() const { return checkpoint_index_; }
 
-  // Its entry in the shard map; nullptr for a retired replica.
-  void set_placement(const pb::ShardMap::Replica* placement);
+  void set_placement(const pb::ShardMap::Shard& shard, protocol::ServerId server_id);
   bool is_current() const { return placement_.has_value(); }
   bool is_synced() const { return placement_ && placement_->synced(); }
+  bool has_synced_partner() const { return has_synced_partner_; }
+
+  // True while it only stores slices, for a server that is expected to take it back.
+  bool is_log_only() const {
+    return placement_ && placement_->has_absent_server_id() && !has_full_log_;
+  }
+  // Its slices have taken all the room that they may, so it needs its rows now.
+  void end_log_only() { has_full_log_ |= is_log_only(); }
+  // True while it is retired, and a log-only replica waits for it.
+  bool is_awaited() const { return is_awaited_; }
+
+  // True while another server supplies the slices that it lacks.
+  bool has_slice_source() const { return has_slice_source_; }
+  void set_has_slice_source(bool has_source) { has_slice_source_ = has_source; }
 
   // A checkpoint below this index could replace a newer one that this replica has not loaded.
   protocol::LogIndex get_min_checkpoint_index() const { return min_checkpoint_index_; }
@@ -80,6 +93,10 @@ class Replica {
   protocol::LogIndex checkpoint_index_;
   protocol::LogIndex min_checkpoint_index_ = log_.get_last_index();
   std::optional<pb::ShardMap::Replica> placement_;
+  bool has_synced_partner_ = false;
+  bool has_full_log_ = false;
+  bool is_awaited_ = false;
+  bool has_slice_source_ = false;
   bool is_recovering_ = false;
   bool is_loading_ = false;
   bool lacks_slice_ = false;

@@ -1,5 +1,7 @@
 #include "server/replication/replica_set.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <atomic>
 #include <utility>
@@ -94,18 +96,20 @@ std::shared_ptr<ShardExecutor> ReplicaSet::make_executor(
 
 void ReplicaSet::install_rows(Replica& replica, std::shared_ptr<table::ShardRows> rows,
                               protocol::LogPosition position) {
+  if (!replica.is_recovering()) ++copied_shard_count_;
   replica.install_rows(make_executor(std::move(rows)), position);
   if (staged_.has_slices(replica.get_shard())) prune_all_stages(replica.get_shard());
 }
 
 bool ReplicaSet::needs_snapshot(const Replica& replica) const {
-  if (!replica.is_stalled()) return false;
+  if (!replica.is_stalled() || replica.is_log_only() || replica.has_slice_source()) return false;
+  if (replica.is_current()) return true;
   const auto is_unapplied_commit = [&](const auto& attempt) {
     return log_.find_commit_index(attempt.first) > replica.get_applied_index() &&
            find_slice(attempt.second, replica.get_shard()) != nullptr;
   };
-  return replica.is_current() || (staged_.has_slices(replica.get_shard()) &&
-                                  std::ranges::any_of(staged_.get_attempts(), is_unapplied_commit));
+  return !replica.has_synced_partner() && staged_.has_slices(replica.get_shard()) &&
+         std::ranges::any_of(staged_.get_attempts(), is_unapplied_commit);
 }
 
 bool ReplicaSet::are_all_synced() const {
@@ -133,7 +137,7 @@ void ReplicaSet::follow_shard_map() {
     std::shared_ptr<Replica>& replica = replicas_[shard];
     if (!replica)
       replica = std::make_shared<Replica>(shard, log_, make_executor(make_empty_rows()));
-    replica->set_placement(protocol::find_replica(shards[shard], server_id_));
+    replica->set_placement(shards[shard], server_id_);
     if (replica->is_current()) current_shards.push_back(shard);
   }
   current_shards_ = std::make_shared<std::vector<protocol::ShardId>>(std::move(current_shards));
@@ -179,28 +183,57 @@ void ReplicaSet::add_stage(protocol::AttemptId attempt_id, DurableStage added) {
 // A stalled replica's slice stays for a while, and must not keep the whole request alive.
 void ReplicaSet::add_stage_with_stalled_replicas(protocol::AttemptId attempt_id,
                                                  const DurableStage& added) {
-  std::vector<std::vector<protocol::Slice>> parts(1);
+  std::vector<protocol::Slice> other_slices;
   std::vector<protocol::Slice> stalled_slices;
+  std::vector<protocol::Slice> log_only_slices;
   for (const protocol::Slice& slice : added.stage->slices) {
     const Replica* const replica = find_replica(slice.shard);
-    if (replica != nullptr && is_blocked(*replica)) {
-      stalled_slices.push_back(
-          protocol::decode_slices(base::Buffer::copy_from(slice.bytes.span()))->front());
+    if (replica == nullptr || !is_blocked(*replica)) {
+      other_slices.push_back(slice);
     } else {
-      parts.front().push_back(slice);
+      (replica->is_log_only() ? log_only_slices : stalled_slices).push_back(slice);
     }
   }
-  const size_t part_size =
-      (stalled_slices.size() + kMaxStalledPartCount - 1) / kMaxStalledPartCount;
-  for (size_t index = 0; index < stalled_slices.size(); ++index) {
-    if (index % part_size == 0) parts.emplace_back();
-    parts.back().push_back(std::move(stalled_slices[index]));
+  const auto stage = std::make_shared<Stage>(std::move(other_slices));
+  stage->reservation = added.stage->reservation;
+  staged_.add_stage(attempt_id, {stage, added.segment});
+  add_copied_slices(attempt_id, stalled_slices, added.segment, /*is_log_only=*/false);
+  add_copied_slices(attempt_id, log_only_slices, added.segment, /*is_log_only=*/true);
+}
+
+void ReplicaSet::add_copied_slices(protocol::AttemptId attempt_id,
+                                   std::span<const protocol::Slice> slices, SegmentNumber segment,
+                                   bool is_log_only) {
+  const size_t part_size = (slices.size() + kMaxStalledPartCount - 1) / kMaxStalledPartCount;
+  while (!slices.empty()) {
+    std::vector<protocol::Slice> copies;
+    for (const protocol::Slice& slice : slices.first(std::min(part_size, slices.size()))) {
+      copies.push_back(
+          protocol::decode_slices(base::Buffer::copy_from(slice.bytes.span()))->front());
+    }
+    slices = slices.subspan(copies.size());
+    staged_.add_stage(attempt_id,
+                      {std::make_shared<Stage>(std::move(copies)), segment, is_log_only});
   }
-  for (size_t index = 0; index < parts.size(); ++index) {
-    const auto stage = std::make_shared<Stage>(std::move(parts[index]));
-    if (index == 0) stage->reservation = added.stage->reservation;
-    staged_.add_stage(attempt_id, {stage, added.segment});
-  }
+}
+
+void ReplicaSet::add_fetched_slice(protocol::AttemptId attempt_id, protocol::Slice slice) {
+  staged_.add_stage(attempt_id, {std::make_shared<Stage>(std::vector{std::move(slice)})});
+  prune_stages(attempt_id);
+}
+
+void ReplicaSet::limit_log_only_slices(uint64_t max_bytes) {
+  const uint64_t slice_bytes = staged_.get_log_only_byte_count();
+  const uint64_t replica_count = std::ranges::count_if(
+      replicas_, [](const auto& entry) { return entry.second->is_log_only(); });
+  if (replica_count == 0) return;
+  // As many slices again can arrive during the copies.
+  const uint64_t required_bytes =
+      slice_bytes + replica_count * measure_replica_size().replica_memory_bytes();
+  if (slice_bytes <= max_bytes && memory_.can_allocate(required_bytes)) return;
+  spdlog::info("copying {} log-only replicas: there is no room for more than {} MiB of slices",
+               replica_count, slice_bytes >> 20);
+  for (const auto& [shard, replica] : replicas_) replica->end_log_only();
 }
 
 void ReplicaSet::prune_stages(protocol::AttemptId attempt_id,
@@ -400,6 +433,7 @@ void ReplicaSet::fill_report(pb::ServerReport& report) const {
     report.set_table_bytes(report.table_bytes() + sizes.memory_bytes);
   }
   report.set_staged_bytes(staged_.get_byte_count());
+  report.set_copied_shard_count(copied_shard_count_);
 }
 
 }  // namespace spotps::server

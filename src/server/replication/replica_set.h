@@ -54,7 +54,8 @@ class ReplicaSet {
   void install_rows(Replica& replica, std::shared_ptr<table::ShardRows> rows,
                     protocol::LogPosition position);
 
-  // True if it is stalled, and is current or has committed slices that may exist nowhere else.
+  // True if it is stalled and gets no slices, and is either current and not log-only, or retired
+  // with committed slices that may exist nowhere else.
   bool needs_snapshot(const Replica& replica) const;
 
   bool are_all_synced() const;
@@ -67,6 +68,14 @@ class ReplicaSet {
   void handle_log_snapshot();
 
   void add_stage(protocol::AttemptId attempt_id, DurableStage added);
+
+  // The caller then calls apply_batches. The slice is in no WAL of this server, so its source keeps
+  // it until the replica is synced.
+  void add_fetched_slice(protocol::AttemptId attempt_id, protocol::Slice slice);
+
+  // Ends the log-only state of all replicas if their slices exceed max_bytes, or if the memory
+  // would no longer suffice for their rows.
+  void limit_log_only_slices(uint64_t max_bytes);
 
   // See WriteAheadLog::get_recovered_index.
   void set_recovered_index(protocol::LogIndex index) { recovered_index_ = index; }
@@ -102,6 +111,8 @@ class ReplicaSet {
   // True if it is stalled, or will be after its recovery.
   bool is_blocked(const Replica& replica) const;
   void add_stage_with_stalled_replicas(protocol::AttemptId attempt_id, const DurableStage& added);
+  void add_copied_slices(protocol::AttemptId attempt_id, std::span<const protocol::Slice> slices,
+                         SegmentNumber segment, bool is_log_only);
   // Drops the attempt's stages if it lost, or if the rows of their shards include it. With
   // required_shard, a committed stage is examined only if it has a slice of that shard.
   void prune_stages(protocol::AttemptId attempt_id,
@@ -129,6 +140,7 @@ class ReplicaSet {
   protocol::LogIndex recovered_index_ = 0;
   protocol::LogIndex verified_index_ = 0;
   bool has_blocked_replica_ = false;
+  uint64_t copied_shard_count_ = 0;
   uint64_t deferred_bytes_ = 0;  // Queued on a replica since start_sweeps.
   uint64_t queued_bytes_ = 0;    // On all replicas.
   uint64_t sweeping_bytes_ = 0;  // The part of queued_bytes_ that is in running sweeps.

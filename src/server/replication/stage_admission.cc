@@ -12,8 +12,8 @@ namespace {
 // The recent cost falls by 1 / e over this many smaller stages.
 constexpr uint64_t kDecayStageCount = 64;
 
-// With its record's header and padding, and the marker that may follow.
-uint64_t get_wal_bytes(StageCost cost) { return cost.payload_bytes + 3 * base::kPageBytes; }
+// With the headers and padding of its two records, and the markers that may follow.
+uint64_t get_wal_bytes(StageCost cost) { return cost.payload_bytes + 6 * base::kPageBytes; }
 
 // A running checkpoint or snapshot keeps a second copy of each row that changes. A stage with
 // restored keys exists beside the received one.

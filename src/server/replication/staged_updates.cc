@@ -16,7 +16,8 @@ Stage::Stage(std::vector<protocol::Slice> unsorted_slices) : slices(std::move(un
 }
 
 const protocol::Slice* find_slice(const StageList& stages, protocol::ShardId shard) {
-  for (const auto& [stage, segment] : stages) {
+  for (const DurableStage& durable : stages) {
+    const Stage* const stage = durable.stage.get();
     const auto found = std::ranges::lower_bound(stage->shards, shard);
     if (found != stage->shards.end() && *found == shard) {
       return &stage->slices[found - stage->shards.begin()];
@@ -33,7 +34,8 @@ void StagedUpdates::add_stage(protocol::AttemptId attempt_id, DurableStage added
   if (std::ranges::all_of(shards, is_staged)) return;
   if (slice_counts_.size() <= shards.back()) slice_counts_.resize(shards.back() + 1);
   for (const protocol::ShardId shard : shards) ++slice_counts_[shard];
-  ++stage_counts_[added.segment];
+  ++stage_counts_[{added.segment, added.is_log_only}];
+  if (added.is_log_only) log_only_byte_count_ += added.stage->byte_count;
   byte_count_ += added.stage->byte_count;
   attempts_[attempt_id].push_back(std::move(added));
 }
@@ -51,17 +53,20 @@ void StagedUpdates::remove_stages(protocol::AttemptId attempt_id,
   StageList& stages = entry->second;
   for (size_t index = stages.size(); index-- > 0;) {
     if (!is_obsolete(stages[index])) continue;
-    const auto& [stage, segment] = stages[index];
+    const auto& [stage, segment, is_log_only] = stages[index];
     for (const protocol::ShardId shard : stage->shards) --slice_counts_[shard];
-    if (--stage_counts_[segment] == 0) stage_counts_.erase(segment);
+    if (--stage_counts_[{segment, is_log_only}] == 0) stage_counts_.erase({segment, is_log_only});
+    if (is_log_only) log_only_byte_count_ -= stage->byte_count;
     byte_count_ -= stage->byte_count;
     stages.erase(stages.begin() + index);
   }
   if (stages.empty()) attempts_.erase(entry);
 }
 
-void StagedUpdates::collect_segments(SegmentSet& segments) const {
-  for (const auto& [segment, stage_count] : stage_counts_) segments.insert(segment);
+void StagedUpdates::collect_segments(SegmentSet& segments, bool includes_log_only) const {
+  for (const auto& [key, stage_count] : stage_counts_) {
+    if (includes_log_only || !key.second) segments.insert(key.first);
+  }
 }
 
 }  // namespace spotps::server

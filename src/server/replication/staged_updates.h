@@ -23,7 +23,8 @@ struct Stage {
 
 struct DurableStage {
   std::shared_ptr<const Stage> stage;
-  SegmentNumber segment = 0;
+  SegmentNumber segment = 0;  // 0 if it was fetched from another server.
+  bool is_log_only = false;   // Its replicas were when it arrived.
 };
 
 // An attempt has several if it was staged under several shard maps, or while a replica was stalled.
@@ -52,13 +53,17 @@ class StagedUpdates {
   }
   uint64_t get_byte_count() const { return byte_count_; }
 
-  void collect_segments(SegmentSet& segments) const;
+  uint64_t get_log_only_byte_count() const { return log_only_byte_count_; }
+
+  void collect_segments(SegmentSet& segments, bool includes_log_only = true) const;
 
  private:
   absl::flat_hash_map<protocol::AttemptId, StageList> attempts_;
   std::vector<uint32_t> slice_counts_;  // Indexed by shard.
-  absl::btree_map<SegmentNumber, size_t> stage_counts_;
+                                        // By segment and is_log_only.
+  absl::btree_map<std::pair<SegmentNumber, bool>, size_t> stage_counts_;
   uint64_t byte_count_ = 0;
+  uint64_t log_only_byte_count_ = 0;
 };
 
 }  // namespace spotps::server

@@ -317,7 +317,8 @@ void StorageManager::release_wal_segments() {
   const uint64_t applied_bytes = wal_.count_closed_bytes(segments);
   // One replica that is catching up retains whole segments, with the slices of all other shards.
   const StagedUpdates& staged = replicas_.get_staged_updates();
-  if (replicas_.has_lagging_replica()) staged.collect_segments(segments);
+  if (replicas_.has_lagging_replica())
+    staged.collect_segments(segments, /*includes_log_only=*/false);
   const uint64_t committed_bytes = wal_.count_closed_bytes(segments);
   // Undecided slices are carried across checkpoints by keeping their segments.
   staged.collect_segments(segments);

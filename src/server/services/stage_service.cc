@@ -136,17 +136,52 @@ void StageService::admit_stages() {
   admission_.end_wait();
 }
 
+// The slices of stalled replicas stay for long, so they get an entry of their own.
 void StageService::write_stage(StageKey key, ValidStage valid) {
   const RetainedLog& log = replicas_.get_log();
-  wal_.append_entry(
-      {key.first, std::move(valid.payload), log.get_entry(log.get_last_index()).position},
-      [this, &log, key, stage = std::move(valid.stage), cost = valid.cost](SegmentNumber segment) {
-        admission_.finish_write(cost);
-        replicas_.add_stage(key.first, {stage, segment});
-        durable_stages_.insert(key);
-        finish_stage(key,
-                     log.is_decided(key.first) ? pb::StageReply::DECIDED : pb::StageReply::DURABLE);
-      });
+  const protocol::LogPosition position = log.get_entry(log.get_last_index()).position;
+  const auto is_short_lived = [this](const protocol::Slice& slice) {
+    const Replica* const replica = replicas_.find_replica(slice.shard);
+    return replica == nullptr || !replica->is_stalled();
+  };
+  std::array<std::shared_ptr<Stage>, 2> parts = {valid.stage};
+  if (!std::ranges::all_of(valid.stage->slices, is_short_lived)) {
+    std::array<std::vector<protocol::Slice>, 2> slices;
+    for (const protocol::Slice& slice : valid.stage->slices)
+      slices[is_short_lived(slice) ? 0 : 1].push_back(slice);
+    for (size_t index = 0; index < parts.size(); ++index) {
+      parts[index] =
+          slices[index].empty() ? nullptr : std::make_shared<Stage>(std::move(slices[index]));
+      if (parts[index]) parts[index]->reservation = valid.stage->reservation;
+    }
+  }
+  for (size_t index = 0; index < parts.size(); ++index) {
+    if (!parts[index]) continue;
+    WalEntry entry{.attempt_id = key.first, .position = position};
+    if (parts[index] == valid.stage) {
+      entry.payload = valid.payload;
+    } else {
+      for (const protocol::Slice& slice : parts[index]->slices)
+        entry.further_parts.push_back(slice.bytes);
+    }
+    ++pending_stages_.at(key).unwritten_part_count;
+    wal_.append_entry(
+        std::move(entry),
+        [this, key, part = parts[index], cost = valid.cost](SegmentNumber segment) {
+          finish_write(key, {part, segment}, cost);
+        },
+        /*is_long_lived=*/index == 1);
+  }
+}
+
+void StageService::finish_write(StageKey key, DurableStage part, StageCost cost) {
+  const bool is_last_part = --pending_stages_.at(key).unwritten_part_count == 0;
+  if (is_last_part) admission_.finish_write(cost);
+  replicas_.add_stage(key.first, std::move(part));
+  if (!is_last_part) return;
+  durable_stages_.insert(key);
+  finish_stage(key, replicas_.get_log().is_decided(key.first) ? pb::StageReply::DECIDED
+                                                              : pb::StageReply::DURABLE);
 }
 
 void StageService::finish_stage(StageKey key, Result<pb::StageReply::Outcome> outcome) {

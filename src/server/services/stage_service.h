@@ -48,6 +48,7 @@ class StageService {
     absl::InlinedVector<Requester, 1> requesters;
     // Repeats with the omitted keys, which cannot be compared with payload.
     std::vector<Request> deferred_requests;
+    int unwritten_part_count = 0;
   };
 
   struct OmittedKeys {
@@ -68,6 +69,7 @@ class StageService {
   std::optional<pb::StageReply::Outcome> find_obsolete_outcome(StageKey key) const;
   void start_validation(StageKey key, base::Buffer payload, OmittedKeys omitted);
   void write_stage(StageKey key, ValidStage valid);
+  void finish_write(StageKey key, DurableStage part, StageCost cost);
   void finish_stage(StageKey key, Result<pb::StageReply::Outcome> outcome);
   void send_outcome(Requester requester, const Result<pb::StageReply::Outcome>& outcome);
 

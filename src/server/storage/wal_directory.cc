@@ -124,13 +124,14 @@ Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry>
   if (!stream.has_open_segment) RETURN_IF_ERROR(start_segment(stream));
   size_t max_payload_bytes = 0;
   for (const WalEntry& entry : entries) {
-    max_payload_bytes += sizeof(EntryHeader) + entry.payload.size();
+    max_payload_bytes += sizeof(EntryHeader) + entry.count_payload_bytes();
   }
   stream.writer.start_record(max_payload_bytes);
   for (const WalEntry& entry : entries) {
-    const EntryHeader header{entry.attempt_id, entry.payload.size(), entry.position};
+    const EntryHeader header{entry.attempt_id, entry.count_payload_bytes(), entry.position};
     stream.writer.add_part(std::as_bytes(std::span(&header, 1)));
     stream.writer.add_part(entry.payload.span());
+    for (const base::Buffer& part : entry.further_parts) stream.writer.add_part(part.span());
   }
   RETURN_IF_ERROR(stream.writer.finish_record());
   return stream.writer.sync_file();

@@ -22,6 +22,14 @@ struct WalEntry {
   protocol::AttemptId attempt_id = 0;
   base::Buffer payload;
   protocol::LogPosition position;  // The last batch that the server had received.
+  // Only in an append: they continue payload.
+  std::vector<base::Buffer> further_parts;
+
+  uint64_t count_payload_bytes() const {
+    uint64_t byte_count = payload.size();
+    for (const base::Buffer& part : further_parts) byte_count += part.size();
+    return byte_count;
+  }
 };
 
 // A sequence of segments with at most one write in flight.

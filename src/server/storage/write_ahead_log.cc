@@ -14,7 +14,7 @@ constexpr uint64_t kMaxGroupBytes = (uint64_t{8} << 20) - (uint64_t{64} << 10);
 WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id)
     : context_(context),
       directory_(context.get_file_system(), std::move(path), job_id),
-      streams_(context.get_options().wal_stream_count) {}
+      streams_(context.get_options().wal_stream_count + 1) {}
 
 void WriteAheadLog::open(base::Task on_opened) {
   const auto segments = std::make_shared<std::vector<SegmentNumber>>();
@@ -31,10 +31,11 @@ void WriteAheadLog::open(base::Task on_opened) {
       });
 }
 
-void WriteAheadLog::append_entry(WalEntry entry, AppendCallback on_finished) {
-  queued_bytes_ += entry.payload.size();
-  waiting_bytes_ += entry.payload.size();
-  queue_.push_back({std::move(entry), std::move(on_finished)});
+void WriteAheadLog::append_entry(WalEntry entry, AppendCallback on_finished, bool is_long_lived) {
+  queued_bytes_ += entry.count_payload_bytes();
+  if (!is_long_lived) waiting_bytes_ += entry.count_payload_bytes();
+  (is_long_lived ? long_lived_queue_ : queue_)
+      .push_back({std::move(entry), std::move(on_finished)});
   start_writes();
 }
 
@@ -86,11 +87,14 @@ base::Duration WriteAheadLog::get_stall_duration() const {
 
 void WriteAheadLog::start_writes() {
   const auto is_writing = [](const Stream& stream) { return stream.write_start_time.has_value(); };
-  while (!open_start_time_ && !queue_.empty()) {
-    const auto idle_stream = std::ranges::find_if_not(streams_, is_writing);
+  if (open_start_time_) return;
+  if (!long_lived_queue_.empty() && !is_writing(streams_.back())) start_write(streams_.back());
+  const auto streams = std::span(streams_).first(streams_.size() - 1);
+  while (!queue_.empty()) {
+    const auto idle_stream = std::ranges::find_if_not(streams, is_writing);
     const bool has_backlog = waiting_bytes_ >= context_.get_options().wal_backlog_bytes;
-    if (idle_stream == streams_.end()) return;
-    if (!has_backlog && std::ranges::any_of(streams_, is_writing)) return;
+    if (idle_stream == streams.end()) return;
+    if (!has_backlog && std::ranges::any_of(streams, is_writing)) return;
     start_write(*idle_stream);
   }
 }
@@ -98,16 +102,18 @@ void WriteAheadLog::start_writes() {
 // Without an entry to write, it writes a marker.
 void WriteAheadLog::start_write(Stream& stream) {
   const auto group = std::make_shared<Group>();
-  while (!queue_.empty()) {
-    QueuedEntry& queued = queue_.front();
-    const uint64_t size = queued.entry.payload.size();
+  const bool is_long_lived = &stream == &streams_.back();
+  std::deque<QueuedEntry>& queue = is_long_lived ? long_lived_queue_ : queue_;
+  while (!queue.empty()) {
+    QueuedEntry& queued = queue.front();
+    const uint64_t size = queued.entry.count_payload_bytes();
     if (!group->entries.empty() && group->payload_bytes + size > kMaxGroupBytes) break;
     group->payload_bytes += size;
     group->entries.push_back(std::move(queued.entry));
     group->callbacks.push_back(std::move(queued.on_finished));
-    queue_.pop_front();
+    queue.pop_front();
   }
-  waiting_bytes_ -= group->payload_bytes;
+  if (!is_long_lived) waiting_bytes_ -= group->payload_bytes;
   stream.write_start_time = context_.now();
   context_.run_in_background([this, &stream, group] { return write_group(stream, *group); },
                              [this, &stream, group] { finish_write(stream, *group); });

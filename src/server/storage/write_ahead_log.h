@@ -27,7 +27,8 @@ class WriteAheadLog {
   bool is_recovered() const { return !open_start_time_ && replay_.is_finished(); }
 
   // Calls on_finished with the entry's segment after fdatasync. Entries finish in any order.
-  void append_entry(WalEntry entry, AppendCallback on_finished);
+  // Long-lived entries have a stream of their own, so that they retain no others.
+  void append_entry(WalEntry entry, AppendCallback on_finished, bool is_long_lived = false);
 
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
@@ -78,9 +79,10 @@ class WriteAheadLog {
   WalDirectory directory_;
   WalReplay replay_{context_, directory_};
   std::deque<QueuedEntry> queue_;
-  uint64_t waiting_bytes_ = 0;  // In queue_.
-  uint64_t queued_bytes_ = 0;   // In queue_ or in a write.
-  std::vector<Stream> streams_;
+  std::deque<QueuedEntry> long_lived_queue_;
+  uint64_t waiting_bytes_ = 0;   // In queue_.
+  uint64_t queued_bytes_ = 0;    // In either queue or in a write.
+  std::vector<Stream> streams_;  // The last is for long_lived_queue_.
   // Set until the directory is open.
   std::optional<base::TimePoint> open_start_time_ = context_.now();
   std::map<SegmentNumber, uint64_t> closed_segment_bytes_;

@@ -1,13 +1,11 @@
 """Zones and three replicas, on real processes."""
 
-import shutil
-
 import pytest
 
 from fault_runs import requires_packet_filter, run_with_faults
-from harness import pause_processes, run_spotps
+from harness import run_spotps
 from integer_job import check_job_result, make_job_arguments
-from paced_job import PacedJob, kill_and_wait
+from paced_job import PacedJob, erase_server_disks
 
 
 @pytest.mark.parametrize("fault", [
@@ -48,12 +46,7 @@ def test_three_replicas_survive_two_lost_disks(start_train, tmp_path):
 
 
 def erase_disks(job, server_indexes):
-    directories = [job.get_data_directory(index) for index in server_indexes]
-    pids = [job.train.get_process("server", index)["pid"] for index in server_indexes]
-    pause_processes(pids)
-    for directory in directories:
-        shutil.rmtree(directory)
-    kill_and_wait(pids)
+    erase_server_disks([job.train.get_process("server", index) for index in server_indexes])
     job.wait_for_new_clock()
 
 

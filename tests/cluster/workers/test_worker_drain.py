@@ -1,10 +1,8 @@
 """A warned worker finishes its running unit and exits 0. Spot notices come from a loopback mock."""
 
 import configparser
-import http.server
 import signal
 import sys
-import threading
 import time
 
 import pytest
@@ -15,22 +13,6 @@ from harness import (REPOSITORY_DIRECTORY, allocate_loopback_host, allocate_port
 # The job never finishes within a test, and its own worker is slow enough not to run backups.
 INTEGER_JOB = ["--model", "integer", "--workers", 1, "--partitions", 64, "--clocks", 10_000,
                "--compute-time-ms", 200]
-
-
-class GcpMetadataHandler(http.server.BaseHTTPRequestHandler):
-    def do_GET(self):
-        self.send_response(200)
-        self.end_headers()
-        self.wfile.write(b"TRUE" if self.server.is_preempted else b"FALSE")
-
-
-@pytest.fixture
-def metadata_server():
-    with http.server.HTTPServer(("127.0.0.1", 0), GcpMetadataHandler) as server:
-        server.is_preempted = False
-        threading.Thread(target=server.serve_forever, args=[0.05]).start()
-        yield server
-        server.shutdown()
 
 
 @pytest.mark.parametrize("warning", ["sigterm", "spot_notice"])
