@@ -20,12 +20,15 @@ float convert_to_uniform(uint64_t hash) {
 }
 
 // A block's step then has the root mean square of an orthogonal step of the whole layer, times
-// sqrt(outputs / inputs), which changes the outputs of all layers equally.
+// sqrt(outputs / inputs), which changes the outputs of all layers equally. The projection of a
+// cross layer, which has no bias, selects the fields that interact, and omits that factor to do so
+// sooner.
 float compute_step_scale(const Layer& layer, size_t block_length) {
   const auto output_count = static_cast<double>(layer.output_count);
   const auto column_count = static_cast<double>(layer.input_count + size_t{layer.has_bias});
+  const double squared_gain = layer.has_bias ? output_count / column_count : 1;
   return static_cast<float>(
-      std::sqrt(output_count / column_count * block_length / std::max(output_count, column_count)));
+      std::sqrt(squared_gain * block_length / std::max(output_count, column_count)));
 }
 
 }  // namespace
@@ -146,7 +149,7 @@ std::vector<float> DenseLayout::make_initial_row(size_t row_index, uint64_t seed
   uint64_t hash_input = base::mix64(base::mix64(seed) + row_index);
   for (const Block& block : rows_[row_index].blocks) {
     const float stddev = row_index < first_group_row_count_
-                             ? 1 / std::sqrt(static_cast<float>(block.layer.input_count))
+                             ? 1 / std::sqrt(3 * static_cast<float>(block.layer.input_count))
                              : 0;
     for (size_t output = 0; output < block.outputs.size; ++output) {
       std::generate_n(values, block.inputs.size,

@@ -27,10 +27,12 @@ class Network {
     layer_products_->flush_gradients(parameter_gradients.data());
   }
 
- private:
+  // Returns a layer's inputs in the last batch.
   MatrixView<Element> get_inputs(size_t index) const {
     return {layer_inputs_[index].data(), row_count_, shape_.layers[index].input_count};
   }
+
+ private:
   // Stores the layer's outputs, without its bias, in products_.
   void apply_layer(size_t index) {
     layer_products_->apply_layer(index, get_inputs(index), products_.data());

@@ -22,10 +22,10 @@ constexpr const char* kDefaultHiddenUnits = "512,256,128";
 constexpr uint32_t kMaxModuloFieldCount = 65;
 constexpr uint32_t kMaxDenseBlockSide = 64;
 
-constexpr float kEmbeddingLearningRate = 0.1F;
+constexpr float kEmbeddingLearningRate = 0.25F;
 constexpr float kEmbeddingStddev = 0.1F;
-constexpr float kInitialAccumulator = 0.003F;
-constexpr float kDenseWeightDecay = 2;
+constexpr float kInitialAccumulator = 0.03F;
+constexpr float kDenseWeightDecay = 1;
 
 Result<pb::DcnSettings> parse_shape(const ShapeOptions& options, const pb::DcnSettings* initial) {
   pb::DcnSettings settings;
@@ -115,7 +115,7 @@ void choose_dense_layout(pb::DcnSettings& settings) {
 // Muon's steps have one length however noisy the gradient is, so fewer rows need a lower rate.
 // Below half of the full one, a small network does not find interactions that have no linear part.
 float choose_dense_learning_rate(double row_count) {
-  constexpr double kMaxDenseLearningRate = 1.5;
+  constexpr double kMaxDenseLearningRate = 0.7;
   constexpr double kFullRateRowCount = 1e6;
   return static_cast<float>(kMaxDenseLearningRate *
                             std::clamp(std::cbrt(row_count / kFullRateRowCount), 0.5, 1.0));
@@ -191,7 +191,7 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
 
 Schedule plan_schedule(double row_count, double mean_feature_count,
                        std::optional<uint32_t> given_unit_row_count) {
-  constexpr double kMinRoundCount = 250;
+  constexpr double kMinRoundCount = 500;
   constexpr double kMaxRoundCount = 1000;
   constexpr double kMinRoundRowCount = 128;
   constexpr double kMaxWindowsPerRound = 4;

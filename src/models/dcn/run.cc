@@ -12,7 +12,7 @@ namespace {
 // The square of a weighted gradient must stay finite, even when many are added.
 constexpr float kMaxRowWeight = 1e9F;
 
-// Also sets occurrence_counts.
+// Also sets occurrence_counts and key_fields.
 void move_repeated_keys_first(Run& run) {
   const std::span features(run.key_indexes.data(), run.get_feature_count());
   std::vector<uint32_t> counts(run.keys.size());
@@ -27,7 +27,11 @@ void move_repeated_keys_first(Run& run) {
     keys[new_index] = run.keys[index];
     run.occurrence_counts[new_index] = counts[index];
   }
-  for (uint32_t& index : features) index = new_indexes[index];
+  run.key_fields.resize(counts.size());
+  for (size_t offset = 0; offset < features.size(); ++offset) {
+    features[offset] = new_indexes[features[offset]];
+    run.key_fields[features[offset]] = run.fields[offset];
+  }
   run.keys = std::move(keys);
 }
 

@@ -12,8 +12,9 @@ namespace spotps::models::dcn {
 // A prepared run. Its features are mapped, every row has a normalized weight, and it has
 // occurrence_counts.
 struct Run : UnitExamples {
-  std::vector<uint32_t> fields;   // For each feature.
-  size_t repeated_key_count = 0;  // The keys that occur more than once come first.
+  std::vector<uint32_t> fields;      // For each feature.
+  std::vector<uint32_t> key_fields;  // For each key, the field of one of its features.
+  size_t repeated_key_count = 0;     // The keys that occur more than once come first.
   double weight_sum = 0;
   UnitMetrics metrics;  // Without the loss.
 

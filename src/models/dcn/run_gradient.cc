@@ -43,6 +43,21 @@ class BatchGradient {
     return loss_sum;
   }
 
+  // Copies those rows of the last batch that are in sample.
+  void copy_sample_rows(size_t first_row, RunSample& sample) const {
+    const size_t row_count =
+        std::min(inputs_.size() / shape_.input_width, sample.row_count - first_row);
+    const auto copy_rows = [&](const auto* values, size_t width, std::vector<float>& matrix) {
+      std::transform(values, values + row_count * width, &matrix[first_row * width],
+                     [](auto value) { return load_value(value); });
+    };
+    for (size_t index = 0; index < shape_.layers.size(); ++index) {
+      const MatrixView<Element> inputs = network_.get_inputs(index);
+      copy_rows(inputs.values, inputs.column_count, sample.layer_inputs[index]);
+    }
+    copy_rows(inputs_.data(), shape_.input_width, sample.input_gradients);
+  }
+
   void flush_gradients(std::span<float> parameter_gradients) {
     network_.flush_gradients(parameter_gradients);
   }
@@ -62,7 +77,7 @@ class ParallelRunGradient final : public RunGradient {
       : shape_(shape), weights_(std::move(weights)) {}
 
   double compute_gradient(const Run& run, RunValues<const float> model, RunValues<float> gradients,
-                          base::Parallelism parallelism) override {
+                          base::Parallelism parallelism, RunSample* sample) override {
     const size_t batch_size = choose_even_batch_size(run.get_row_count(), parallelism.thread_count);
     const size_t task_count = std::clamp<size_t>(
         (run.get_row_count() + batch_size - 1) / batch_size, 1, parallelism.thread_count);
@@ -84,6 +99,7 @@ class ParallelRunGradient final : public RunGradient {
             run, row, std::min(batch_size, run.get_row_count() - row), model.embeddings.data(),
             {run.repeated_key_count, sums.embeddings.data(), gradients.embeddings.data()},
             sums.parameters, logits_);
+        if (sample != nullptr && row < sample->row_count) task.batch.copy_sample_rows(row, *sample);
       }
       task.batch.flush_gradients(sums.parameters);
     });

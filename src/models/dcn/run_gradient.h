@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/background_threads.h"
 #include "models/dcn/layer_products.h"
@@ -16,15 +17,23 @@ struct RunValues {
   std::span<Value> parameters;  // Shape::parameter_count.
 };
 
+// The activations of a run's first rows, as row-major matrices.
+struct RunSample {
+  size_t row_count = 0;
+  std::vector<std::vector<float>> layer_inputs;
+  std::vector<float> input_gradients;
+};
+
 // Computes the gradient of a run's weighted log-loss sum. Its threads take batches of rows in turn,
 // so the last bits depend on their timing. Not thread-safe; reuses its memory.
 class RunGradient {
  public:
   virtual ~RunGradient() = default;
 
-  // Replaces gradients, and returns the loss sum.
+  // Replaces gradients and the values of sample, which may be null. Returns the loss sum.
   virtual double compute_gradient(const Run& run, RunValues<const float> model,
-                                  RunValues<float> gradients, base::Parallelism parallelism) = 0;
+                                  RunValues<float> gradients, base::Parallelism parallelism,
+                                  RunSample* sample) = 0;
 
   // Returns the logit of each row of the last run.
   virtual std::span<const float> get_logits() const = 0;

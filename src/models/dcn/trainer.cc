@@ -10,6 +10,9 @@
 #include "models/dcn/dense_layout.h"
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/precision.h"
+#include "models/dcn/preconditioner.h"
+#include "models/dcn/weight_extrapolator.h"
+#include "protocol/in_flight_limit.h"
 #include "protocol/spec_version.h"
 #include "protocol/table_spec.h"
 
@@ -41,12 +44,15 @@ class Trainer final : public UnitTrainer {
  public:
   Trainer(const pb::JobSpec& spec, const pb::Workload& workload, const Precision& precision)
       : training_(workload.training()),
+        scheduling_(spec.scheduling()),
+        unit_count_(static_cast<uint64_t>(spec.clock_count()) * spec.partition_count()),
         seed_(spec.seed()),
         has_admission_(spec.tables(kModelTable).admission_count() > 1),
         quantizes_dense_rows_(spec.rule_version() >= protocol::kFirstQuantizedRuleVersion),
         shape_(workload.model().dcn()),
         layout_(workload.model().dcn()),
         gradient_(precision.make_run_gradient(shape_)),
+        preconditioner_(shape_),
         dense_keys_(layout_.get_row_count()),
         dense_rows_(layout_.get_value_count()),
         parameters_(shape_.parameter_count),
@@ -66,14 +72,19 @@ class Trainer final : public UnitTrainer {
     RETURN_IF_ERROR(pulls[kModelTable].wait(embeddings));
     RETURN_IF_ERROR(pulls[kDenseTable].wait(dense_rows_));
     RETURN_IF_ERROR(load_parameters(unit));
+    extrapolator_.extrapolate(
+        run.first_unit_index,
+        protocol::get_in_flight_limit(scheduling_, run.first_unit_index, unit_count_), parameters_);
 
     const std::span<float> embedding_gradients = resize_values(embedding_gradients_, value_count);
     double loss_sum = 0;
     {
       const std::lock_guard lock(cores.mutex);
-      loss_sum = gradient_->compute_gradient(run, {embeddings, parameters_},
-                                             {embedding_gradients, parameter_gradients_},
-                                             {&threads_, cores.core_count});
+      const RunValues<float> gradients = {embedding_gradients, parameter_gradients_};
+      const base::Parallelism parallelism = {&threads_, cores.core_count};
+      loss_sum = gradient_->compute_gradient(run, {embeddings, parameters_}, gradients, parallelism,
+                                             preconditioner_.start_run(run));
+      preconditioner_.apply(run, compute_embedding_scale(run), gradients, parallelism);
     }
     if (!std::isfinite(loss_sum))
       return make_divergence_error(fmt::format("the loss is {}", loss_sum));
@@ -117,6 +128,13 @@ class Trainer final : public UnitTrainer {
     return client::EncodedAccess::initialize_rows(unit, kDenseTable, absent_keys, initial_rows);
   }
 
+  // Lowers the embeddings' rate over the job, which averages out the noise of frequent keys.
+  float compute_embedding_scale(const Run& run) const {
+    constexpr float kFinalScale = 0.05F;
+    return 1 - (1 - kFinalScale) * static_cast<float>(run.first_unit_index) /
+                   static_cast<float>(unit_count_);
+  }
+
   // Returns the rows of gradients, each followed by its key's occurrences. Overwrites embeddings_.
   std::span<float> append_counts(const Run& run, std::span<const float> gradients) {
     const bool is_counted = training_.admission_unit_count() == 0 ||
@@ -133,12 +151,16 @@ class Trainer final : public UnitTrainer {
   }
 
   const pb::TrainingSettings& training_;
+  const pb::SchedulingSpec scheduling_;
+  const uint64_t unit_count_;
   const uint64_t seed_;
   const bool has_admission_;
   const bool quantizes_dense_rows_;
   const Shape shape_;
   const DenseLayout layout_;
   const std::unique_ptr<RunGradient> gradient_;
+  Preconditioner preconditioner_;
+  WeightExtrapolator extrapolator_;
   base::BackgroundThreads threads_;
   std::vector<uint64_t> dense_keys_;
   std::vector<float> dense_rows_;  // The pulled values, and then their gradients.

@@ -9,7 +9,9 @@
 #include "models/dcn/feature_mapper.h"
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/precision.h"
+#include "models/dcn/preconditioner.h"
 #include "models/dcn/scorer.h"
+#include "models/dcn/weight_extrapolator.h"
 #include "protocol/window_state.h"
 
 namespace spotps::models::dcn {
@@ -141,13 +143,15 @@ class Problem {
 };
 
 struct Gradient {
-  Gradient(const Problem& problem, RunGradient& computer, size_t thread_count)
+  Gradient(const Problem& problem, RunGradient& computer, size_t thread_count,
+           RunSample* sample = nullptr)
       : embeddings(problem.embeddings.size(), NAN), parameters(problem.parameters.size(), NAN) {
     const std::vector<float> embedding_values(problem.embeddings.begin(), problem.embeddings.end());
     const std::vector<float> parameter_values(problem.parameters.begin(), problem.parameters.end());
     base::BackgroundThreads threads;
-    loss_sum = computer.compute_gradient(*problem.run, {embedding_values, parameter_values},
-                                         {embeddings, parameters}, {&threads, thread_count});
+    loss_sum =
+        computer.compute_gradient(*problem.run, {embedding_values, parameter_values},
+                                  {embeddings, parameters}, {&threads, thread_count}, sample);
   }
 
   std::vector<float> embeddings;
@@ -229,6 +233,80 @@ TEST_F(DcnTest, GradientOfEachPrecisionIsNearThatOfFloat32) {
       }
     }
   }
+}
+
+TEST_F(DcnTest, SampleHasTheFirstRowsInEachPrecision) {
+  const Problem problem(make_settings(16, 1, {8}), 700);
+  std::vector<float> expected_inputs(700 * problem.shape.input_width);
+  const std::vector<float> embeddings(problem.embeddings.begin(), problem.embeddings.end());
+  pool_embeddings(problem.shape, problem.run->get_rows(0, 700), embeddings.data(), expected_inputs);
+  for (const Precision& precision : list_precisions()) {
+    Preconditioner preconditioner(problem.shape);
+    RunSample* const sample = preconditioner.start_run(*problem.run);
+    ASSERT_NE(sample, nullptr);
+    const Gradient gradient(problem, *precision.make_run_gradient(problem.shape), 3, sample);
+    EXPECT_EQ(sample->row_count, 512U);
+    EXPECT_LT(compute_relative_error(sample->layer_inputs[0], expected_inputs), 0.01)
+        << precision.name;
+  }
+}
+
+// A network without cross layers whose first layer has two blocks, and whose sample is constant.
+class PreconditionerTest : public DcnTest {
+ protected:
+  static constexpr size_t kDimension = 32;
+
+  // Fills the sample with value, and preconditions gradients of 1 +- alternating_value.
+  Gradient precondition_ones(float value, float alternating_value) {
+    Preconditioner preconditioner(problem_.shape);
+    RunSample& sample = *preconditioner.start_run(*problem_.run);
+    for (std::vector<float>& inputs : sample.layer_inputs) std::ranges::fill(inputs, value);
+    std::ranges::fill(sample.input_gradients, value);
+    Gradient gradient(problem_, *make_float32_gradient(problem_.shape), 1);
+    for (std::vector<float>* values : {&gradient.embeddings, &gradient.parameters}) {
+      for (size_t index = 0; index < values->size(); ++index) {
+        (*values)[index] = 1 + (index % 2 == 0 ? alternating_value : -alternating_value);
+      }
+    }
+    base::BackgroundThreads threads;
+    preconditioner.apply(*problem_.run, /*embedding_scale=*/0.5F,
+                         {gradient.embeddings, gradient.parameters}, {&threads, 3});
+    return gradient;
+  }
+
+  const Problem problem_{make_settings(kDimension, 0, {2}), 20};
+};
+
+TEST_F(PreconditionerTest, ShrinksTheSampledDirectionAndEnlargesTheOthers) {
+  const Gradient gradient = precondition_ones(1, 0.25F);
+  // A block of n ones has one eigenvalue of n. The ridge is 0.1.
+  const float* const weights = &gradient.parameters[problem_.shape.layers[0].weight_offset];
+  EXPECT_NEAR(weights[0], 1 / 128.1 + 0.25 / 0.1, 0.01);
+  EXPECT_NEAR(weights[159], 1 / 33.1 - 0.25 / 0.1 - 0.25 / 0.1 / 33, 0.01);
+  // The sampled direction has all of the gradients' mean square, so it keeps its length.
+  const double gain = std::sqrt((kDimension + 0.1) / 0.1);
+  EXPECT_NEAR(gradient.embeddings.front(), 0.5 * (1 + 0.25 * gain), 0.01);
+  EXPECT_NEAR(gradient.embeddings.back(), 0.5 * (1 - 0.25 * gain), 0.01);
+}
+
+TEST_F(PreconditionerTest, GivesFiniteGradientsForAnySample) {
+  for (const float value : {0.0F, 1e-22F, 1e-15F, 1e15F, 1e30F}) {
+    const Gradient gradient = precondition_ones(value, 0);
+    EXPECT_THAT(gradient.embeddings, Each(FloatNear(0.5, 0.01))) << value;
+    EXPECT_THAT(gradient.parameters, Each(FloatNear(0, 11))) << value;
+  }
+}
+
+TEST(WeightExtrapolatorTest, RepeatsTheLastChangeForAtMostTheDelay) {
+  WeightExtrapolator extrapolator;
+  const auto extrapolate = [&](uint64_t unit_index, float weight) {
+    extrapolator.extrapolate(unit_index, /*max_delay=*/10, {&weight, 1});
+    return weight;
+  };
+  EXPECT_EQ(extrapolate(100, 1), 1);
+  EXPECT_EQ(extrapolate(105, 2), 3);
+  EXPECT_EQ(extrapolate(145, 6), 7);  // The worker was idle.
+  EXPECT_EQ(extrapolate(90, 8), 8);   // It repeats a lost worker's unit.
 }
 
 TEST_F(DcnTest, ScorerComputesTheNetworkOfTheDenseRows) {
