@@ -1,5 +1,6 @@
 #include "client/key_slices.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -69,17 +70,24 @@ void KeySlices::decode_hashes(
   }
 }
 
-void KeySlices::decode_replies(std::span<const base::Buffer> replies, RowReader read_rows) const {
-  ListArray<size_t> offsets(list_count_);
-  for (size_t read_index = 0; read_index < reads_.size(); ++read_index) {
-    const std::byte* rows = replies[read_index].data();
-    for (size_t index = 0; index < list_count_; ++index) {
-      const protocol::Block& block = get_blocks(read_index)[index];
-      read_rows({index, offsets[index], block.key_count, rows, read_index * list_count_ + index});
-      offsets[index] += block.key_count;
-      rows += size_t{block.key_count} * block.row_bytes;
+void KeySlices::decode_replies(std::span<const base::Buffer> replies, RowReader read_rows,
+                               base::Parallelism parallelism) const {
+  // Each task passes over the blocks of the others, to find its keys' indexes.
+  const size_t task_count = std::min(parallelism.thread_count, reads_.size());
+  parallelism.run_tasks(task_count, [&](size_t task) {
+    ListArray<size_t> offsets(list_count_);
+    for (size_t read_index = 0; read_index < reads_.size(); ++read_index) {
+      const std::byte* rows = replies[read_index].data();
+      for (size_t index = 0; index < list_count_; ++index) {
+        const protocol::Block& block = get_blocks(read_index)[index];
+        if (read_index % task_count == task)
+          read_rows(
+              {index, offsets[index], block.key_count, rows, read_index * list_count_ + index});
+        offsets[index] += block.key_count;
+        rows += size_t{block.key_count} * block.row_bytes;
+      }
     }
-  }
+  });
 }
 
 std::vector<base::Buffer> KeySlices::encode_writes(std::span<const BlockFormat> formats,

@@ -63,8 +63,10 @@ class KeySlices {
   // Passes all hashes to read_hashes in batches, in the order of the blocks.
   void decode_hashes(absl::FunctionRef<void(std::span<const uint64_t>)> read_hashes) const;
 
-  // Calls read_rows for each block, in order. replies starts with those of get_reads().
-  void decode_replies(std::span<const base::Buffer> replies, RowReader read_rows) const;
+  // Calls read_rows for each block; in order, on one thread. replies starts with those of
+  // get_reads().
+  void decode_replies(std::span<const base::Buffer> replies, RowReader read_rows,
+                      base::Parallelism parallelism = {}) const;
 
   // Returns a checksummed slice for each shard. List i has formats[i].
   std::vector<base::Buffer> encode_writes(std::span<const BlockFormat> formats,

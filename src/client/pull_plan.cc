@@ -37,7 +37,7 @@ PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint6
 
 template <typename Value>
 Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> values,
-                               size_t first_read_index) const {
+                               size_t first_read_index, base::Parallelism parallelism) const {
   const TableId table = partition_.get_table();
   RETURN_IF_ERROR(layout_->check_values(table, kValueTypeOf<Value>, partition_.get_key_count(),
                                         values.size(), /*is_update=*/false));
@@ -45,10 +45,13 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
   const auto replies = std::span(pulled.values).subspan(first_read_index);
   if constexpr (std::is_same_v<Value, float>) {
     if (bit_count_ != 0) {
-      partition_.get_slices().decode_replies(replies, [&](RowRange<const std::byte> range) {
-        scatter_quantized_rows(row.get_quantized_reads(bit_count_), range.rows,
-                               partition_.get_indexes(range), values.data());
-      });
+      partition_.get_slices().decode_replies(
+          replies,
+          [&](RowRange<const std::byte> range) {
+            scatter_quantized_rows(row.get_quantized_reads(bit_count_), range.rows,
+                                   partition_.get_indexes(range), values.data());
+          },
+          parallelism);
       return {};
     }
   }
@@ -60,7 +63,9 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
   return {};
 }
 
-template Status PullPlan::decode_values(const PulledValues&, std::span<float>, size_t) const;
-template Status PullPlan::decode_values(const PulledValues&, std::span<int64_t>, size_t) const;
+template Status PullPlan::decode_values(const PulledValues&, std::span<float>, size_t,
+                                        base::Parallelism) const;
+template Status PullPlan::decode_values(const PulledValues&, std::span<int64_t>, size_t,
+                                        base::Parallelism) const;
 
 }  // namespace spotps::client

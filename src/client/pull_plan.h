@@ -22,10 +22,10 @@ class PullPlan {
   std::vector<ShardRead> encode_reads() const { return partition_.get_slices().get_reads(); }
 
   // Stores the row of keys[i] at values[i * dimension]. Value is float or int64_t. The plan's reads
-  // start at first_read_index among those of pulled.
+  // start at first_read_index among those of pulled. Only quantized rows use parallelism.
   template <typename Value>
   Status decode_values(const PulledValues& pulled, std::span<Value> values,
-                       size_t first_read_index = 0) const;
+                       size_t first_read_index = 0, base::Parallelism parallelism = {}) const;
 
   const KeyPartition& get_partition() const { return partition_; }
 

@@ -280,9 +280,10 @@ void UpdateBatch::encode_quantized_rows(const KeyPartition& partition,
   const BlockFormat format = {.operation = protocol::Operation::kUpdateQuantized,
                               .row_bytes = rows.get_row_bytes(),
                               .bit_count = static_cast<uint8_t>(bit_count)};
-  encoded_rows_.push_back({partition.get_table(), operation,
-                           partition.get_key_count() * (sizeof(uint64_t) + format.row_bytes),
-                           partition.get_slices().encode_writes({&format, 1}, write_rows)});
+  encoded_rows_.push_back(
+      {partition.get_table(), operation,
+       partition.get_key_count() * (sizeof(uint64_t) + format.row_bytes),
+       partition.get_slices().encode_writes({&format, 1}, write_rows, parallelism_)});
 }
 
 Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {

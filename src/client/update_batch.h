@@ -19,6 +19,10 @@ class UpdateBatch {
   explicit UpdateBatch(const JobLayout& layout, uint64_t rounding_seed = 0)
       : layout_(&layout), rounding_seed_(rounding_seed) {}
 
+  // For the encoding of quantized rows.
+  void set_parallelism(base::Parallelism parallelism) { parallelism_ = parallelism; }
+  base::Parallelism get_parallelism() const { return parallelism_; }
+
   template <typename Value>
   Status add_updates(TableId table, std::span<const uint64_t> keys, std::span<const Value> values);
 
@@ -94,6 +98,7 @@ class UpdateBatch {
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;
+  base::Parallelism parallelism_;
   uint64_t rounding_seed_;
   std::map<TableId, std::variant<UnsummedRows<float>, UnsummedRows<int64_t>>> unsummed_rows_;
   std::map<std::pair<TableId, protocol::Operation>, AssignedRows> assigned_rows_;

@@ -16,6 +16,10 @@ struct EncodedAccess {
   // slices is a result of KeySlices::encode_writes.
   static Status update(Unit& unit, TableId table, std::vector<base::Buffer> slices);
 
+  // Lets the unit's later pulls and updates convert quantized rows on these threads, which must
+  // outlive those calls and the waits for the pulls.
+  static void set_parallelism(Unit& unit, base::Parallelism parallelism);
+
   // See UpdateBatch::add_value_assignments.
   static Status assign_values(Unit& unit, TableId table, std::span<const uint64_t> keys,
                               std::span<const float> values);

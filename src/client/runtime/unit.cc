@@ -32,7 +32,8 @@ Status wait_for_pull(client::WorkerRuntime& runtime, protocol::AttemptId attempt
 template <typename Value>
 Status wait_for_values(const client::PullState& state, std::span<Value> values) {
   RETURN_IF_ERROR(wait_for_pull(*state.runtime, state.attempt_id, *state.completion));
-  return state.plan.decode_values(*state.completion->get_value(), values, state.first_read_index);
+  return state.plan.decode_values(*state.completion->get_value(), values, state.first_read_index,
+                                  state.parallelism);
 }
 
 template <typename Value>
@@ -71,6 +72,10 @@ Result<client::PulledValues> client::EncodedAccess::pull(Unit& unit, const KeySl
 Status client::EncodedAccess::update(Unit& unit, TableId table, std::vector<base::Buffer> slices) {
   RETURN_IF_ERROR(check_open(*unit.state_));
   return unit.state_->updates.add_encoded_updates(table, std::move(slices));
+}
+
+void client::EncodedAccess::set_parallelism(Unit& unit, base::Parallelism parallelism) {
+  unit.state_->updates.set_parallelism(parallelism);
 }
 
 Status client::EncodedAccess::assign_values(Unit& unit, TableId table,
@@ -188,6 +193,7 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
   const auto completion = state_->runtime->start_pull(get_attempt_id(), std::move(reads));
   for (const PendingPull& pull : pulls) {
     pull.state_->completion = completion;
+    pull.state_->parallelism = state_->updates.get_parallelism();
     state_->updates.set_last_pull({pull.state_, &pull.state_->plan});
   }
   return pulls;

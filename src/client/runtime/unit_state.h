@@ -17,6 +17,7 @@ struct PullState {
   std::shared_ptr<PullCompletion> completion;
   size_t first_read_index = 0;  // Several pulls may share a completion.
   protocol::AttemptId attempt_id = 0;
+  base::Parallelism parallelism = {};
 };
 
 struct PushState {

@@ -63,6 +63,7 @@ class Trainer final : public UnitTrainer {
   Result<UnitMetrics> update_unit(Unit& unit, const WorkerCores& cores) override {
     const auto& run = *static_cast<const Run*>(unit.get_prepared_run().get());
     if (run.get_row_count() == 0) return run.metrics;
+    client::EncodedAccess::set_parallelism(unit, {&threads_, cores.core_count});
     const size_t value_count = run.keys.size() * shape_.embedding_dimension;
     const std::span<float> embeddings = resize_values(embeddings_, value_count);
     const TableKeys requests[] = {
