@@ -99,6 +99,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A loaded model is a private copy](private-model-copy.md)
 - [An embedding's rows are an ordinary parameter](embedding-parameter.md)
 - [The built-in deep model, and its baseline](dcn-baseline.md)
+- [The dcn worker's speed: integer products](dcn-worker-speed.md)
 - [The reference of the deep model](deep-reference.md)
 - [Update rules for the deep model under delay](deep-update-rule.md)
 
