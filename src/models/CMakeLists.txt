@@ -10,4 +10,4 @@ set_source_files_properties(training/local_model.cc PROPERTIES COMPILE_OPTIONS -
 # GCC vectorizes a minimum of floats only if their comparison cannot trap.
 set_source_files_properties(training/amplification.cc PROPERTIES COMPILE_OPTIONS -fno-trapping-math)
 set_source_files_properties(dcn/integer_blocks.cc dcn/integer_product.cc
-                            PROPERTIES COMPILE_OPTIONS "-ffp-contract=fast;-fopenmp-simd")
+                            PROPERTIES COMPILE_OPTIONS "-ffp-contract=fast;-Wno-psabi")

@@ -1,7 +1,6 @@
 #include "models/dcn/integer_blocks.h"
 
 #include <array>
-#include <bit>
 #include <cmath>
 #include <cstring>
 #include <random>
@@ -33,193 +32,239 @@ const float* get_rounding_noise() {
   return noise.data();
 }
 
-// The low 16 bits of the result are the nearest integer to value, plus offset.
-inline uint32_t round_value(float value, float offset = 0) {
-  return std::bit_cast<uint32_t>(value + (0x1.8p23F + offset));
+// Explicit vectors, since GCC 12 reduces and peels plain loops with scalar instructions. Functions
+// that pass them are always inlined, so their calling convention does not matter.
+constexpr size_t kLaneCount = 8;
+using Floats [[gnu::vector_size(32)]] = float;
+using Words [[gnu::vector_size(32)]] = uint32_t;
+
+[[gnu::always_inline]] inline Floats load_floats(const float* values) {
+  Floats vector;
+  std::memcpy(&vector, values, sizeof(vector));
+  return vector;
 }
 
-// Orders like the magnitude of value. Unlike a maximum of floats, one of integers is vectorized.
-inline int32_t get_magnitude_bits(float value) { return std::bit_cast<int32_t>(value) & INT32_MAX; }
+template <typename Vector, typename Value>
+[[gnu::always_inline]] inline void store_vector(Vector vector, Value* values) {
+  std::memcpy(values, &vector, sizeof(vector));
+}
 
-// The sizes of kWidth vectors.
-template <size_t kWidth>
-struct VectorSizes {
-  // Also returns the inverse scales.
-  std::array<float, kWidth> choose_scales(float max_value, float max_norm, float* scales) const {
-    std::array<float, kWidth> factors;
-#pragma GCC unroll 1
-    for (size_t index = 0; index < kWidth; ++index) {
-      // As integers, NaNs without their sign are the largest.
-      const float scale = std::bit_cast<float>(
-          std::max({get_magnitude_bits(std::bit_cast<float>(max_bits[index]) * (1 / max_value)),
-                    get_magnitude_bits(std::sqrt(square_sums[index]) * (1 / max_norm)),
-                    get_magnitude_bits(kMinScale)}));
-      scales[index] = scale;
-      factors[index] = 1 / scale;
-    }
-    return factors;
+// Returns second if either is NaN.
+[[gnu::always_inline]] inline Floats find_maxima(Floats first, Floats second) {
+  return first > second ? first : second;
+}
+
+// The low 16 bits of each result are the nearest integer to its value, plus offset.
+[[gnu::always_inline]] inline Words round_values(Floats values, float offset = 0) {
+  return reinterpret_cast<Words>(values + (0x1.8p23F + offset));
+}
+
+// The sizes of 8 vectors of a block, or of 8 parts of one.
+struct Sizes {
+  [[gnu::always_inline]] void add_pair(const float* first_values, const float* second_values) {
+    const Floats first = load_floats(first_values);
+    const Floats second = load_floats(second_values);
+    max_values = find_maxima(
+        max_values,
+        find_maxima(reinterpret_cast<Floats>(reinterpret_cast<Words>(first) & INT32_MAX),
+                    reinterpret_cast<Floats>(reinterpret_cast<Words>(second) & INT32_MAX)));
+    square_sums += first * first + second * second;
   }
 
-  int32_t max_bits[kWidth] = {};
-  float square_sums[kWidth] = {};
+  [[gnu::always_inline]] Floats choose_scales(float max_value, float max_norm) const {
+    Floats norms = square_sums;
+    for (size_t lane = 0; lane < kLaneCount; ++lane) norms[lane] = std::sqrt(norms[lane]);
+    return find_maxima(find_maxima(max_values * (1 / max_value), Floats{} + kMinScale),
+                       norms * (1 / max_norm));
+  }
+
+  Floats max_values = {};
+  Floats square_sums = {};
 };
 
+// Lane i of the result merges two lanes of the arguments' 16: kLanes[i], and the one kDistance
+// later.
+template <int kDistance, int... kLanes>
+[[gnu::always_inline]] inline Sizes merge_lanes(const Sizes& first, const Sizes& second) {
+  return {
+      find_maxima(
+          __builtin_shufflevector(first.max_values, second.max_values, kLanes...),
+          __builtin_shufflevector(first.max_values, second.max_values, (kLanes + kDistance)...)),
+      __builtin_shufflevector(first.square_sums, second.square_sums, kLanes...) +
+          __builtin_shufflevector(first.square_sums, second.square_sums, (kLanes + kDistance)...)};
+}
+
+[[gnu::always_inline]] inline Sizes merge_neighbors(const Sizes& first, const Sizes& second) {
+  return merge_lanes<1, 0, 2, 8, 10, 4, 6, 12, 14>(first, second);
+}
+
+// Lane i of the result merges all lanes of parts[i].
+[[gnu::always_inline]] inline Sizes merge_parts(const Sizes (&parts)[kLaneCount]) {
+  return merge_lanes<4, 0, 1, 2, 3, 8, 9, 10, 11>(
+      merge_neighbors(merge_neighbors(parts[0], parts[1]), merge_neighbors(parts[2], parts[3])),
+      merge_neighbors(merge_neighbors(parts[4], parts[5]), merge_neighbors(parts[6], parts[7])));
+}
+
 template <typename Format>
-inline uint32_t encode_left_pair(float first, float second) {
+[[gnu::always_inline]] inline Words encode_left_pairs(Floats first, Floats second) {
   if constexpr (Format::kSumsPerWord == 1) {
-    return (round_value(first) & 0xffff) | round_value(second) << 16;
+    return (round_values(first) & 0xffff) | round_values(second) << 16;
   } else {
-    const uint32_t upper_half = round_value(first, Format::kLeftOffset) << 16 |
-                                round_value(second, Format::kLeftOffset) << 24;
-    return upper_half | upper_half >> 16;
+    const Words upper_halves = round_values(first, Format::kLeftOffset) << 16 |
+                               round_values(second, Format::kLeftOffset) << 24;
+    return upper_halves | upper_halves >> 16;
   }
 }
 
-// A copy of a part of a matrix, padded with zeros, whose columns are the vectors of a block.
-template <typename Block>
-struct ColumnVectors {
-  static constexpr size_t kWidth = Block::kWidth;
+// The values of one block, as rows of a matrix.
+struct BlockSource {
+  const float* get_row(size_t row) const { return values + row * stride; }
 
-  ColumnVectors(MatrixView<float> matrix, size_t first_row, size_t first_column) {
-    const size_t row_count = std::min(Block::kDepth, matrix.row_count - first_row);
-    const size_t column_count = std::min(kWidth, matrix.column_count - first_column);
-    const size_t stride = matrix.get_stride();
-    pair_count = count_pairs(row_count);
-    if (column_count < kWidth || row_count < 2 * pair_count)
-      std::memset(values, 0, 2 * pair_count * sizeof(values[0]));
-    for (size_t row = 0; row < row_count; ++row) {
-      if (matrix.is_transposed) {
-        const float* const source = matrix.values + first_column * stride + first_row + row;
-        for (size_t column = 0; column < column_count; ++column)
-          values[row][column] = source[column * stride];
-        continue;
-      }
-      const float* const source = matrix.values + (first_row + row) * stride + first_column;
-      if (column_count == kWidth) {
-#pragma omp simd
-        for (size_t column = 0; column < kWidth; ++column) values[row][column] = source[column];
-      } else {
-        std::copy_n(source, column_count, values[row]);
-      }
-    }
-  }
-
-  VectorSizes<kWidth> measure_sizes() const {
-    VectorSizes<kWidth> sizes;
-    for (size_t pair = 0; pair < pair_count; ++pair) {
-#pragma omp simd
-      for (size_t column = 0; column < kWidth; ++column) {
-        const float first = values[pair][column];
-        const float second = values[pair + pair_count][column];
-        const int32_t bits = std::max(get_magnitude_bits(first), get_magnitude_bits(second));
-        sizes.max_bits[column] = bits > sizes.max_bits[column] ? bits : sizes.max_bits[column];
-        sizes.square_sums[column] += first * first + second * second;
-      }
-    }
-    return sizes;
-  }
-
-  size_t pair_count;
-  alignas(64) float values[Block::kDepth][kWidth];
+  const float* values;
+  size_t stride;
 };
 
-template <typename Format>
-SPOTPS_VECTORIZED [[gnu::flatten]] void encode_block(
-    MatrixView<float> matrix, size_t first_row, size_t first_column,
-    LeftBlock<Format, LeftLayout::kRowMajor>& block) {
-  const size_t row_count = std::min(block.kWidth, matrix.row_count - first_row);
-  const size_t depth = std::min(block.kDepth, matrix.column_count - first_column);
-  const size_t pair_count = count_pairs(depth);
-  const float* rows = matrix.values + first_row * matrix.column_count + first_column;
-  size_t stride = matrix.column_count;
-  float padded_rows[kBlockWordCount * Format::kDepth];
-  if (row_count < block.kWidth || depth < 2 * pair_count) {
-    std::fill_n(padded_rows, block.kWidth * 2 * pair_count, 0.0F);
-    for (size_t row = 0; row < row_count; ++row)
-      std::copy_n(rows + row * stride, depth, padded_rows + row * 2 * pair_count);
-    rows = padded_rows;
-    stride = 2 * pair_count;
-  }
-  VectorSizes<kBlockWordCount> sizes;
-  for (size_t row = 0; row < block.kWidth; ++row) {
-    int32_t max_bits = 0;
-    float square_sum = 0;
-#pragma omp simd reduction(max : max_bits) reduction(+ : square_sum)
-    for (size_t index = 0; index < 2 * pair_count; ++index) {
-      const float value = rows[row * stride + index];
-      const int32_t bits = get_magnitude_bits(value);
-      max_bits = bits > max_bits ? bits : max_bits;
-      square_sum += value * value;
+// Returns row_count x column_count values of matrix. Copies them to buffer if they are transposed,
+// or if they extend beyond the matrix, where they are 0.
+BlockSource find_source(MatrixView<float> matrix, size_t first_row, size_t first_column,
+                        size_t row_count, size_t column_count, float* buffer) {
+  const size_t stored_row_count = std::min(row_count, matrix.row_count - first_row);
+  const size_t stored_column_count = std::min(column_count, matrix.column_count - first_column);
+  const bool is_complete = stored_row_count == row_count && stored_column_count == column_count;
+  const size_t stride = matrix.get_stride();
+  if (is_complete && !matrix.is_transposed)
+    return {matrix.values + first_row * stride + first_column, stride};
+  if (!is_complete) std::fill_n(buffer, row_count * column_count, 0.0F);
+  for (size_t row = 0; row < stored_row_count; ++row) {
+    float* const target = buffer + row * column_count;
+    if (matrix.is_transposed) {
+      const float* const source = matrix.values + first_column * stride + first_row + row;
+      for (size_t column = 0; column < stored_column_count; ++column)
+        target[column] = source[column * stride];
+    } else {
+      std::copy_n(matrix.values + (first_row + row) * stride + first_column, stored_column_count,
+                  target);
     }
-    sizes.max_bits[row] = max_bits;
-    sizes.square_sums[row] = square_sum;
   }
-  const auto factors = sizes.choose_scales(Format::kMaxLeftValue, Format::kMaxNorm, block.scales);
-  for (size_t row = 0; row < block.kWidth; ++row) {
-    const float* const values = rows + row * stride;
-    const float factor = factors[row];
-#pragma omp simd
-    for (size_t pair = 0; pair < pair_count; ++pair) {
-      block.words[row * block.kRowStride + pair] =
-          encode_left_pair<Format>(values[pair] * factor, values[pair + pair_count] * factor);
+  return {buffer, column_count};
+}
+
+// Chooses the scales of the columns of source, and stores their inverses in factors.
+template <typename Block, size_t kVectorCount>
+[[gnu::always_inline]] inline void scale_columns(BlockSource source, size_t pair_count,
+                                                 float max_value, float max_norm, Block& block,
+                                                 Floats (&factors)[kVectorCount]) {
+  Sizes sizes[kVectorCount];
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    // Such blocks are deferred, and so are seldom in the cache.
+    __builtin_prefetch(reinterpret_cast<const uint32_t*>(block.words) + pair * kBlockWordCount);
+#pragma GCC unroll 4
+    for (size_t vector = 0; vector < kVectorCount; ++vector) {
+      sizes[vector].add_pair(source.get_row(pair) + vector * kLaneCount,
+                             source.get_row(pair + pair_count) + vector * kLaneCount);
+    }
+  }
+#pragma GCC unroll 4
+  for (size_t vector = 0; vector < kVectorCount; ++vector) {
+    const Floats scales = sizes[vector].choose_scales(max_value, max_norm);
+    store_vector(scales, block.scales + vector * kLaneCount);
+    factors[vector] = 1 / scales;
+  }
+}
+
+template <typename Format>
+SPOTPS_VECTORIZED void encode_block(MatrixView<float> matrix, size_t first_row, size_t first_column,
+                                    LeftBlock<Format, LeftLayout::kRowMajor>& block) {
+  const size_t pair_count =
+      count_pairs(std::min(Format::kDepth, matrix.column_count - first_column));
+  float buffer[kBlockWordCount * Format::kDepth];
+  const BlockSource source =
+      find_source(matrix, first_row, first_column, kBlockWordCount, 2 * pair_count, buffer);
+  Floats factors[kBlockWordCount / kLaneCount];
+  for (size_t row = 0; row < kBlockWordCount; row += kLaneCount) {
+    Sizes parts[kLaneCount];
+#pragma GCC unroll 8
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      const float* const values = source.get_row(row + lane);
+      Sizes sizes;
+      for (size_t pair = 0; pair < pair_count; pair += kLaneCount)
+        sizes.add_pair(values + pair, values + pair_count + pair);
+      parts[lane] = sizes;
+    }
+    const Floats scales = merge_parts(parts).choose_scales(Format::kMaxLeftValue, Format::kMaxNorm);
+    store_vector(scales, block.scales + row);
+    factors[row / kLaneCount] = 1 / scales;
+  }
+  for (size_t row = 0; row < kBlockWordCount; ++row) {
+    const float* const values = source.get_row(row);
+    const float factor = factors[row / kLaneCount][row % kLaneCount];
+    for (size_t pair = 0; pair < pair_count; pair += kLaneCount) {
+      store_vector(encode_left_pairs<Format>(load_floats(values + pair) * factor,
+                                             load_floats(values + pair_count + pair) * factor),
+                   block.words + row * block.kRowStride + pair);
     }
   }
 }
 
 // The block's rows are the columns of matrix.
 template <typename Format>
-SPOTPS_VECTORIZED [[gnu::flatten]] void encode_block(
-    MatrixView<float> matrix, size_t first_row, size_t first_column, const float* noise,
-    LeftBlock<Format, LeftLayout::kPairMajor>& block) {
-  const ColumnVectors<LeftBlock<Format, LeftLayout::kPairMajor>> vectors(matrix, first_row,
-                                                                         first_column);
-  const auto factors =
-      vectors.measure_sizes().choose_scales(Format::kMaxLeftValue, Format::kMaxNorm, block.scales);
-  for (size_t pair = 0; pair < vectors.pair_count; ++pair, noise += 2 * kBlockWordCount) {
-#pragma omp simd
-    for (size_t index = 0; index < kBlockWordCount; ++index) {
-      block.words[pair * kBlockWordCount + index] = encode_left_pair<Format>(
-          vectors.values[pair][index] * factors[index] + noise[index],
-          vectors.values[pair + vectors.pair_count][index] * factors[index] +
-              noise[kBlockWordCount + index]);
+SPOTPS_VECTORIZED void encode_block(MatrixView<float> matrix, size_t first_row, size_t first_column,
+                                    const float* noise,
+                                    LeftBlock<Format, LeftLayout::kPairMajor>& block) {
+  const size_t pair_count = count_pairs(std::min(Format::kDepth, matrix.row_count - first_row));
+  float buffer[Format::kDepth * kBlockWordCount];
+  const BlockSource source =
+      find_source(matrix, first_row, first_column, 2 * pair_count, kBlockWordCount, buffer);
+  Floats factors[kBlockWordCount / kLaneCount];
+  scale_columns(source, pair_count, Format::kMaxLeftValue, Format::kMaxNorm, block, factors);
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+#pragma GCC unroll 2
+    for (size_t index = 0; index < kBlockWordCount; index += kLaneCount, noise += 2 * kLaneCount) {
+      const Floats factor = factors[index / kLaneCount];
+      store_vector(encode_left_pairs<Format>(
+                       load_floats(source.get_row(pair) + index) * factor + load_floats(noise),
+                       load_floats(source.get_row(pair + pair_count) + index) * factor +
+                           load_floats(noise + kLaneCount)),
+                   block.words + pair * kBlockWordCount + index);
     }
   }
 }
 
 template <typename Format>
-SPOTPS_VECTORIZED [[gnu::flatten]] void encode_block(MatrixView<float> matrix, size_t first_row,
-                                                     size_t first_column,
-                                                     RightBlock<Format>& block) {
-  const ColumnVectors<RightBlock<Format>> vectors(matrix, first_row, first_column);
-  const auto factors =
-      vectors.measure_sizes().choose_scales(Format::kMaxRightValue, Format::kMaxNorm, block.scales);
-  uint32_t lower_sums[kBlockWordCount] = {};
-  uint32_t upper_sums[kBlockWordCount] = {};
-  for (size_t pair = 0; pair < vectors.pair_count; ++pair) {
-    const float* const firsts = vectors.values[pair];
-    const float* const seconds = vectors.values[pair + vectors.pair_count];
-#pragma omp simd
-    for (size_t index = 0; index < kBlockWordCount; ++index) {
-      const uint32_t first = round_value(firsts[index] * factors[index]);
-      const uint32_t second = round_value(seconds[index] * factors[index]);
-      if constexpr (Format::kSumsPerWord == 1) {
-        block.words[pair][index] = (first & 0xffff) | second << 16;
-      } else {
-        const size_t upper_index = index + kBlockWordCount;
-        const uint32_t third = round_value(firsts[upper_index] * factors[upper_index]);
-        const uint32_t fourth = round_value(seconds[upper_index] * factors[upper_index]);
-        block.words[pair][index] =
-            (first & 0xff) | (second & 0xff) << 8 | (third & 0xff) << 16 | fourth << 24;
-        lower_sums[index] += first + second;
-        upper_sums[index] += third + fourth;
-      }
+SPOTPS_VECTORIZED void encode_block(MatrixView<float> matrix, size_t first_row, size_t first_column,
+                                    RightBlock<Format>& block) {
+  constexpr size_t kWidth = RightBlock<Format>::kWidth;
+  const size_t pair_count = count_pairs(std::min(Format::kDepth, matrix.row_count - first_row));
+  float buffer[Format::kDepth * kWidth];
+  const BlockSource source =
+      find_source(matrix, first_row, first_column, 2 * pair_count, kWidth, buffer);
+  Floats factors[kWidth / kLaneCount];
+  scale_columns(source, pair_count, Format::kMaxRightValue, Format::kMaxNorm, block, factors);
+  Words sums[kWidth / kLaneCount] = {};
+  for (size_t pair = 0; pair < pair_count; ++pair) {
+    Words words[kBlockWordCount / kLaneCount] = {};
+#pragma GCC unroll 4
+    for (size_t column = 0; column < kWidth; column += kLaneCount) {
+      constexpr uint32_t kBitCount = 16 / Format::kSumsPerWord;
+      constexpr uint32_t kMask = (1 << kBitCount) - 1;
+      const Floats factor = factors[column / kLaneCount];
+      const Words first = round_values(load_floats(source.get_row(pair) + column) * factor);
+      const Words second =
+          round_values(load_floats(source.get_row(pair + pair_count) + column) * factor);
+      words[column % kBlockWordCount / kLaneCount] |=
+          ((first & kMask) | (second & kMask) << kBitCount) << column / kBlockWordCount * 16;
+      sums[column / kLaneCount] += first + second;
     }
+    store_vector(words[0], block.words[pair]);
+    store_vector(words[1], block.words[pair] + kLaneCount);
   }
-  std::ranges::fill(block.initial_sums, 0);
-  if constexpr (Format::kSumsPerWord == 2) {
-    for (size_t index = 0; index < kBlockWordCount; ++index) {
-      block.initial_sums[index] = (-Format::kLeftOffset * lower_sums[index] & 0xffff) |
-                                  -Format::kLeftOffset * upper_sums[index] << 16;
+  if constexpr (Format::kSumsPerWord == 1) {
+    std::ranges::fill(block.initial_sums, 0);
+  } else {
+    for (size_t vector = 0; vector < 2; ++vector) {
+      store_vector((-Format::kLeftOffset * sums[vector] & 0xffff) |
+                       -Format::kLeftOffset * sums[vector + 2] << 16,
+                   block.initial_sums + vector * kLaneCount);
     }
     for (float& scale : block.scales) scale *= 0x1p-16F;
   }

@@ -97,23 +97,32 @@ void Network<Element>::backpropagate(std::span<const float> logit_gradients,
                      store_value(activations[offset] != 0 ? gradient : 0, output_gradients[offset]);
                    });
   }
+  if (shape_.cross_layer_count == 0) return backpropagate_to(0, sums, ProductMode::kAssign);
   backpropagate_to(shape_.get_first_mlp_index(), states, ProductMode::kAssign);
 
-  std::ranges::fill(input_gradients, 0.0F);
   for (size_t cross_index = shape_.cross_layer_count; cross_index-- > 0;) {
-    visit_elements(1, input_gradients.size(),
-                   [=, embeddings = layer_inputs_[0].data(), gates = gates_[cross_index].data()](
-                       size_t offset, size_t) {
-                     store_value(states[offset] * load_value(embeddings[offset]),
-                                 output_gradients[offset]);
-                     sums[offset] += states[offset] * load_value(gates[offset]);
-                   });
+    // The first layer's state is x[0] itself, so its gradients go to the sums.
+    const bool is_first = cross_index == 0;
+    const auto backpropagate_gates = [&](auto has_sums) {
+      visit_elements(1, input_gradients.size(),
+                     [=, embeddings = layer_inputs_[0].data(), gates = gates_[cross_index].data(),
+                      residual_factor = is_first ? 1.0F : 0.0F](size_t offset, size_t) {
+                       const float state = states[offset];
+                       store_value(state * load_value(embeddings[offset]),
+                                   output_gradients[offset]);
+                       const float term = state * (load_value(gates[offset]) + residual_factor);
+                       sums[offset] = has_sums ? sums[offset] + term : term;
+                     });
+    };
+    if (cross_index + 1 == shape_.cross_layer_count) {
+      backpropagate_gates(std::false_type());
+    } else {
+      backpropagate_gates(std::true_type());
+    }
     backpropagate_to(2 * cross_index + 1, products, ProductMode::kAssign);
     convert_values(products, layer_inputs_[2 * cross_index + 1].size(), output_gradients);
-    backpropagate_to(2 * cross_index, states, ProductMode::kAdd);
+    backpropagate_to(2 * cross_index, is_first ? sums : states, ProductMode::kAdd);
   }
-  visit_elements(1, input_gradients.size(),
-                 [=](size_t offset, size_t) { sums[offset] += states[offset]; });
 }
 
 template class Network<float>;
