@@ -2,12 +2,12 @@
 
 The job has the schedule and the key distribution of the 3 billion rows of docs/benchmarks.md, with
 two replicas, fdatasync and TLS. It is stopped after --rows. Its input repeats after so many rows
-that an example brings as many new keys, on average, as one of the whole job; the tables are smaller.
+that an example brings as many new keys, on average, as one of the whole job.
 
 The part `sparse` has a network of a few weights, so its workers are fast and all traffic is that
 of the embeddings. The part `total` has the default network, and `dense` is their difference.
 The part `replay` is `sparse` with workers that only pull and push the recorded keys of its units.
-They are ten times cheaper, so that one machine can push as often as a fleet.
+They are much cheaper, so that one machine can push as often as a fleet.
 Other arguments are passed to `train`.
 """
 
@@ -38,8 +38,9 @@ KEY_COEFFICIENT = 68
 KEY_EXPONENT = 0.767
 PARTS = ["sparse", "total", "replay"]
 # As in src/models/dcn/planner.cc. Servers start the pulls of a job with windows without delay.
-REPLAY_TABLES = ["embeddings:float32:16:rowwise-adagrad:initial_stddev=0.1:storage=bfloat16:wire=int4",
-                 "dense:float32:64:muon"]
+REPLAY_TABLES = [
+    "embeddings:float32:16:rowwise-adagrad:initial_stddev=0.1:storage=float16:wire=int4",
+    "dense:float32:64:muon"]
 POLL_INTERVAL_SECONDS = 0.25
 COST_NAMES = ["network B", "disk B", "server us", "worker us"]
 
@@ -167,7 +168,8 @@ def measure_job(arguments: argparse.Namespace, train_arguments: list[str],
                                json.loads((directory / "out/cluster.json").read_text()))
 
         try:
-            first = sample_after_rows(1)
+            # The workers have then opened their connections.
+            first = sample_after_rows(3 * arguments.workers * arguments.run_size)
             last = sample_after_rows(int(arguments.rows))
             traces.read_new_events()
         finally:

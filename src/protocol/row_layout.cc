@@ -50,7 +50,8 @@ RowLayout make_row_layout(const pb::TableSpec& spec) {
   layout.metadata_offset = layout.state_offset + layout.state_count * sizeof(float);
   static_assert(sizeof(RowMetadata) <= sizeof(float));
   layout.row_bytes = layout.metadata_offset + (layout.has_metadata ? layout.value_bytes : 0);
-  layout.is_narrow = spec.bfloat16_storage();
+  layout.is_float16 = spec.float16_storage();
+  layout.is_narrow = spec.bfloat16_storage() || layout.is_float16;
   layout.server_row_bytes =
       layout.row_bytes - (layout.is_narrow ? layout.dimension / 2 * sizeof(float) : 0);
 

@@ -29,7 +29,8 @@ struct RowLayout {
   uint32_t row_bytes = 0;
   // In a server's memory and checkpoints. It differs from row_bytes only if is_narrow.
   uint32_t server_row_bytes = 0;
-  bool is_narrow = false;  // See table/narrow_rows.h.
+  bool is_narrow = false;   // See table/narrow_rows.h.
+  bool is_float16 = false;  // Otherwise a narrow row has bfloat16 values.
 
   // The wire values of Operation::kRead and kUpdate. With admission, an update ends with a count.
   uint32_t wire_value_bytes = 0;  // 2, 4 or 8.

@@ -188,10 +188,10 @@ Status validate_fields(const pb::TableSpec& spec) {
                     bit_count);
     }
   }
-  if (spec.bfloat16_storage() &&
+  if ((spec.bfloat16_storage() || spec.float16_storage()) &&
       (spec.value_type() == pb::INT64 || is_windowed(spec.optimizer()))) {
-    return reject(
-        "storage=bfloat16 requires type float32 and an optimizer other than muon and adam");
+    return reject("storage={} requires type float32 and an optimizer other than muon and adam",
+                  spec.float16_storage() ? "float16" : "bfloat16");
   }
   if (!std::isfinite(spec.intercept().initial_value())) {
     return reject("the intercept's initial_value is {}", spec.intercept().initial_value());
@@ -225,8 +225,9 @@ Status apply_option(const std::string& option, pb::TableSpec& spec) {
       absl::StrSplit(option, absl::MaxSplits('=', 1));
   const auto& [name, value] = name_and_value;
   if (name == "wire") return apply_wire_format(value, spec);
-  if (option == "storage=bfloat16") {
-    spec.set_bfloat16_storage(true);
+  if (option == "storage=bfloat16" || option == "storage=float16") {
+    spec.set_bfloat16_storage(value == "bfloat16");
+    spec.set_float16_storage(value == "float16");
     return {};
   }
   if (name == "expiry_runs" || name == "admission_count") {
@@ -248,7 +249,8 @@ Status apply_option(const std::string& option, pb::TableSpec& spec) {
   }
   return reject(
       "option \"{}\" is unknown; expected learning_rate, initial_accumulator, damping, l1, l2, "
-      "weight_decay, initial_stddev, admission_count, expiry_runs, wire or storage=bfloat16",
+      "weight_decay, initial_stddev, admission_count, expiry_runs, wire, storage=bfloat16 or "
+      "storage=float16",
       option);
 }
 

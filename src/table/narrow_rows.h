@@ -6,9 +6,10 @@
 
 #include "protocol/row_layout.h"
 
-// Servers hold the rows of a table with bfloat16_storage in a narrow format: bfloat16 values,
-// padded with zeros to a multiple of 4 bytes, and then the rest of the row. All arithmetic, and
-// everything that leaves a server, uses the format of RowLayout. Rows may be unaligned.
+// Servers hold the rows of a table with bfloat16_storage or float16_storage in a narrow format:
+// 16-bit values, padded with zeros to a multiple of 4 bytes, and then the rest of the row. All
+// arithmetic, and everything that leaves a server, uses the format of RowLayout. Rows may be
+// unaligned.
 
 namespace spotps::table {
 
@@ -16,8 +17,8 @@ namespace spotps::table {
 void widen_row(const protocol::RowLayout& layout, const std::byte* narrow_row, std::byte* row);
 
 // Rounds each value up or down at random and without bias, so that steps below the precision of
-// bfloat16 add up. The result depends only on row and random_seed. A widened row is restored
-// exactly.
+// the format add up. A finite value beyond its range becomes the largest one. The result depends
+// only on row and random_seed. A widened row is restored exactly.
 void narrow_row(const protocol::RowLayout& layout, const std::byte* row, uint64_t random_seed,
                 std::byte* narrow_row);
 

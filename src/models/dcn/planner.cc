@@ -170,7 +170,7 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
   // See journal/sparse-wire.md.
   embeddings.set_pull_bit_count(8);
   embeddings.set_push_bit_count(4);
-  embeddings.set_bfloat16_storage(true);
+  embeddings.set_float16_storage(true);
   embeddings.set_admission_count(options.admission_count);
   embeddings.set_expiry_run_count(options.expiry_run_count);
   pb::ColumnGroup& rows = *embeddings.mutable_column_groups(0);

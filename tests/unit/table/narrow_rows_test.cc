@@ -15,12 +15,14 @@ namespace {
 
 constexpr uint64_t kKeyCount = 3000;
 
-float round_value(float value, uint64_t seed) {
-  static const protocol::RowLayout kLayout =
-      protocol::make_row_layout(*protocol::parse_table_spec("t:float32:1:add:storage=bfloat16"));
+const protocol::RowLayout kBfloat16Layout = {.dimension = 1, .state_offset = 4, .row_bytes = 4};
+const protocol::RowLayout kFloat16Layout = {
+    .dimension = 1, .state_offset = 4, .row_bytes = 4, .is_float16 = true};
+
+float round_value(float value, uint64_t seed, const protocol::RowLayout& layout = kBfloat16Layout) {
   std::array<std::byte, 4> narrow = {};
-  narrow_row(kLayout, reinterpret_cast<const std::byte*>(&value), seed, narrow.data());
-  widen_row(kLayout, narrow.data(), reinterpret_cast<std::byte*>(&value));
+  narrow_row(layout, reinterpret_cast<const std::byte*>(&value), seed, narrow.data());
+  widen_row(layout, narrow.data(), reinterpret_cast<std::byte*>(&value));
   return value;
 }
 
@@ -42,6 +44,40 @@ TEST(NarrowRowsTest, KeepsExactValuesAndMakesNoInfinity) {
     for (const float value : {0.0F, -1.5F, INFINITY}) ASSERT_EQ(round_value(value, seed), value);
     ASSERT_TRUE(std::isfinite(round_value(std::numeric_limits<float>::max(), seed)));
     ASSERT_TRUE(std::isnan(round_value(NAN, seed)));
+  }
+}
+
+TEST(NarrowRowsTest, EveryFloat16CodeHasItsValueAndIsRestored) {
+  for (uint32_t code = 0; code <= UINT16_MAX; ++code) {
+    float value = 0;
+    widen_row(kFloat16Layout, reinterpret_cast<const std::byte*>(&code),
+              reinterpret_cast<std::byte*>(&value));
+    const int exponent = static_cast<int>(code >> 10 & 31);
+    const int mantissa = static_cast<int>(code & 1023);
+    if (exponent == 31 && mantissa != 0) {
+      ASSERT_TRUE(std::isnan(value) && std::isnan(round_value(value, code, kFloat16Layout)));
+      continue;
+    }
+    const float magnitude = exponent == 31  ? INFINITY
+                            : exponent == 0 ? std::ldexp(mantissa, -24)
+                                            : std::ldexp(1024 + mantissa, exponent - 25);
+    ASSERT_EQ(value, code >> 15 == 0 ? magnitude : -magnitude) << code;
+    ASSERT_EQ(round_value(value, code, kFloat16Layout), value) << code;
+  }
+}
+
+TEST(NarrowRowsTest, Float16RoundsWithoutBiasAndSaturates) {
+  constexpr int kSampleCount = 20'000;
+  for (const auto [lower, step] :
+       {std::pair(2048.0F, 2.0F), {0, 0x1p-24F}, {0x3ffp-24F, 0x1p-24F}}) {
+    int upper_count = 0;
+    for (int seed = 0; seed < kSampleCount; ++seed) {
+      const float value = -round_value(-lower - step / 8, seed, kFloat16Layout);
+      ASSERT_TRUE(value == lower || value == lower + step) << value;
+      upper_count += int{value != lower};
+      ASSERT_EQ(round_value(65'510.0F + static_cast<float>(seed), seed, kFloat16Layout), 65'504);
+    }
+    EXPECT_NEAR(upper_count, kSampleCount / 8.0, 250);  // Five standard deviations.
   }
 }
 
