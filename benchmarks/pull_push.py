@@ -52,7 +52,7 @@ def prepare_key_file(directory: Path) -> Path:
 
 def check_answer(model: spotps.Model, directory: Path, key_path: Path, unit_count: int,
                  keys_per_unit: int = KEYS_PER_UNIT) -> None:
-    """Every gradient is 1, so a key's AdaGrad accumulators count the units that updated it."""
+    """All gradients are equal, so a key's AdaGrad accumulators count the units that updated it."""
     batches = np.fromfile(key_path, np.uint64).reshape(-1, keys_per_unit)
     use_counts = np.bincount(np.arange(unit_count) % len(batches), minlength=len(batches))
     # A sum of count * key modulo 2**64 exposes any lost or repeated update.
@@ -74,14 +74,17 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
                         choices=[100, 1000, 5000, KEYS_PER_UNIT])
     parser.add_argument("--wire", choices=["float32", "bfloat16", "int8", "int4"],
                         default="float32")
+    parser.add_argument("--narrow-rows", action="store_true",
+                        help="rowwise-adagrad with storage=float16, as in dcn")
     parser.add_argument("--units", type=int, help="default: 24,000 / dimension ** 0.25")
     parser.add_argument("--pipeline-depth", type=int, default=2, help="pulls in flight per worker")
     return parser.parse_known_args()
 
 
 def make_job(arguments: argparse.Namespace) -> spotps.Job:
-    options = {"wire": "bfloat16"} if arguments.wire == "bfloat16" else {}
-    table = spotps.Table("weights", "float32", arguments.dimension, "adagrad", options)
+    options = {"wire": arguments.wire, **({"storage": "float16"} if arguments.narrow_rows else {})}
+    optimizer = "rowwise-adagrad" if arguments.narrow_rows else "adagrad"
+    table = spotps.Table("weights", "float32", arguments.dimension, optimizer, options)
     partition_count = max(4, arguments.pipeline_depth) * arguments.workers
     unit_count = arguments.units or int(24_000 / arguments.dimension**0.25)
     return spotps.Job([table], partition_count, max(unit_count // partition_count, 1),

@@ -1,6 +1,11 @@
 #include "table/narrow_rows.h"
 
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
+
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 
@@ -13,10 +18,17 @@ namespace {
 
 constexpr uint32_t kExponentMask = 0x7f800000;
 
-// The upper half of the lowbias32 hash, whose 32-bit operations vectorize.
-uint32_t generate_random_bits(uint32_t input) {
-  input = (input ^ input >> 16) * 0x7feb352d;
-  return (input ^ input >> 15) * 0x846ca68b >> 16;
+constexpr size_t kChunkSize = 16;
+
+// The product of a random number and an odd factor is as uniform as that number.
+constexpr auto kRandomFactors = [] {
+  std::array<uint32_t, kChunkSize> factors{};
+  for (size_t index = 0; index < factors.size(); ++index) factors[index] = base::mix64(index) | 1;
+  return factors;
+}();
+
+uint32_t draw_chunk_random(uint64_t random_seed, size_t first_column) {
+  return static_cast<uint32_t>(base::mix64(random_seed + first_column));
 }
 
 // Each format rounds with 16 random bits, and neither makes nor changes an infinity or a NaN.
@@ -29,11 +41,14 @@ struct Bfloat16 {
   }
 };
 
+// Adds a random fraction of a step, and truncates. The results are those of the F16C instructions.
 struct Float16 {
   static constexpr int kShift = 13;
   static constexpr int32_t kExponentOffset = (127 - 15) << 23;
   static constexpr int32_t kMinNormalCode = 0x0400;
   static constexpr int32_t kInfiniteCode = 0x7c00;
+  static constexpr int32_t kMinNormalBits = (kMinNormalCode << kShift) + kExponentOffset;
+  static constexpr int32_t kMaxBits = ((kInfiniteCode - 1) << kShift) + kExponentOffset;
 
   static uint32_t widen_value(uint32_t code) {
     const int32_t magnitude = static_cast<int32_t>(code) & 0x7fff;
@@ -44,18 +59,19 @@ struct Float16 {
   }
 
   static uint32_t narrow_value(uint32_t bits, uint32_t random) {
-    constexpr int32_t kMinNormalBits = (kMinNormalCode << kShift) + kExponentOffset;
-    constexpr int32_t kMaxBits = ((kInfiniteCode - 1) << kShift) + kExponentOffset;
-    constexpr auto kInfiniteBits = static_cast<int32_t>(kExponentMask);
     const auto magnitude = static_cast<int32_t>(bits & INT32_MAX);
-    // A subnormal code with its fraction is the value in units of 2^-37.
+    const auto power = std::clamp(magnitude, kMinNormalBits, kMaxBits) & kExponentMask;
+    const auto fraction = static_cast<int32_t>(random >> (16 - kShift));
+    const auto sum = std::bit_cast<int32_t>(std::bit_cast<float>(magnitude) +
+                                            std::bit_cast<float>(power) * 0x1p-23F *
+                                                static_cast<float>(fraction));
     const auto subnormal_part =
-        static_cast<int32_t>(std::bit_cast<float>(std::min(magnitude, kMinNormalBits)) * 0x1p37F);
-    const int32_t normal_part = std::clamp(magnitude, kMinNormalBits, kMaxBits) - kMinNormalBits;
-    const int32_t code =
-        (subnormal_part + normal_part + static_cast<int32_t>(random >> (16 - kShift))) >> kShift;
-    const int32_t special_code = magnitude == kInfiniteBits ? kInfiniteCode : kInfiniteCode | 0x200;
-    return (magnitude < kInfiniteBits ? code : special_code) | bits >> 31 << 15;
+        static_cast<int32_t>(std::bit_cast<float>(std::min(sum, kMinNormalBits)) * 0x1p24F);
+    const int32_t normal_part =
+        (std::clamp(sum, kMinNormalBits, kMaxBits) - kMinNormalBits) >> kShift;
+    const int32_t special_code = sum >> kShift & 0x7fff;  // The sum of a NaN is quiet.
+    const bool is_finite = magnitude < static_cast<int32_t>(kExponentMask);
+    return (is_finite ? subnormal_part + normal_part : special_code) | bits >> 31 << 15;
   }
 };
 
@@ -74,21 +90,12 @@ RowShape get_shape(const protocol::RowLayout& layout) {
   return {layout.dimension, layout.row_bytes - layout.state_offset};
 }
 
-// Calls visit(format, shape).
-template <typename Visit>
-void visit_shape(const protocol::RowLayout& layout, Visit visit) {
-  constexpr RowShape kUsualShape = {16, sizeof(float)};
-  const RowShape shape = get_shape(layout);
-  const auto visit_format = [&](auto format) {
-    shape == kUsualShape ? visit(format, kUsualShape) : visit(format, shape);
-  };
-  layout.is_float16 ? visit_format(Float16()) : visit_format(Bfloat16());
-}
+constexpr RowShape kUsualShape = {16, sizeof(float)};
 
-// Calls visit(column) in loops of a constant length, each of which becomes a few instructions.
+// Calls visit(first column of a chunk, offset) in loops of a constant length, each of which becomes
+// a few instructions.
 template <typename Visit>
 void for_each_column(size_t dimension, Visit visit) {
-  constexpr size_t kChunkSize = 16;
   size_t first_column = 0;
   for (; first_column + kChunkSize <= dimension; first_column += kChunkSize) {
 #pragma GCC ivdep
@@ -113,38 +120,102 @@ void widen_shaped_row(Format /*format*/, RowShape shape, const std::byte* narrow
 template <typename Format>
 void narrow_shaped_row(Format /*format*/, RowShape shape, const std::byte* row,
                        uint64_t random_seed, std::byte* narrow_row) {
-  const auto first_input = static_cast<uint32_t>(base::mix64(random_seed));
   for_each_column(shape.dimension, [=](size_t first_column, uint32_t offset) {
     const size_t column = first_column + offset;
     const auto value = static_cast<uint16_t>(Format::narrow_value(
         load_unaligned<uint32_t>(row + 4 * column),
-        generate_random_bits(first_input + static_cast<uint32_t>(first_column) + offset)));
+        draw_chunk_random(random_seed, first_column) * kRandomFactors[offset] >> 16));
     std::memcpy(narrow_row + 2 * column, &value, sizeof(value));
   });
   std::memcpy(narrow_row + shape.get_narrow_state_offset(), row + 4 * shape.dimension,
               shape.state_bytes);
 }
 
+#ifdef __x86_64__
+// Float16 for whole chunks, in a quarter of the instructions.
+struct F16c {
+  static constexpr size_t kLaneCount = 8;
+
+  static bool supports_layout(const protocol::RowLayout& layout) {
+    return layout.is_float16 && layout.dimension % kChunkSize == 0 && base::has_avx2();
+  }
+
+  template <typename Visit>
+  [[gnu::target("avx2,f16c"), gnu::flatten]] static void visit_shape(RowShape shape, Visit visit) {
+    shape == kUsualShape ? visit(F16c(), kUsualShape) : visit(F16c(), shape);
+  }
+};
+
+[[gnu::target("avx2,f16c")]] void widen_shaped_row(F16c /*format*/, RowShape shape,
+                                                   const std::byte* narrow_row, std::byte* row) {
+  for (size_t column = 0; column < shape.dimension; column += F16c::kLaneCount) {
+    const auto* const codes = reinterpret_cast<const __m128i_u*>(narrow_row + 2 * column);
+    _mm256_storeu_ps(reinterpret_cast<float*>(row) + column,
+                     _mm256_cvtph_ps(_mm_loadu_si128(codes)));
+  }
+  std::memcpy(row + 4 * shape.dimension, narrow_row + 2 * shape.dimension, shape.state_bytes);
+}
+
+[[gnu::target("avx2,f16c")]] void narrow_shaped_row(F16c /*format*/, RowShape shape,
+                                                    const std::byte* row, uint64_t random_seed,
+                                                    std::byte* narrow_row) {
+  using Integers [[gnu::vector_size(32)]] = uint32_t;
+  for (size_t column = 0; column < shape.dimension; column += F16c::kLaneCount) {
+    const size_t offset = column % kChunkSize;
+    Integers factors;
+    Integers bits;
+    std::memcpy(&factors, &kRandomFactors[offset], sizeof(factors));
+    std::memcpy(&bits, row + 4 * column, sizeof(bits));
+    const Integers fractions =
+        draw_chunk_random(random_seed, column - offset) * factors >> (32 - Float16::kShift);
+    Integers powers = bits & kExponentMask;
+    powers = powers < Float16::kMinNormalBits ? Float16::kMinNormalBits : powers;
+    powers =
+        powers < (Float16::kMaxBits & kExponentMask) ? powers : Float16::kMaxBits & kExponentMask;
+    const __m256 steps = reinterpret_cast<__m256>(powers | (bits & 1U << 31)) * 0x1p-23F;
+    const __m256 sums = reinterpret_cast<__m256>(bits) +
+                        steps * _mm256_cvtepi32_ps(reinterpret_cast<__m256i>(fractions));
+    _mm_storeu_si128(reinterpret_cast<__m128i_u*>(narrow_row + 2 * column),
+                     _mm256_cvtps_ph(sums, _MM_FROUND_TO_ZERO));
+  }
+  std::memcpy(narrow_row + 2 * shape.dimension, row + 4 * shape.dimension, shape.state_bytes);
+}
+#endif
+
+template <typename Visit>
+SPOTPS_VECTORIZED [[gnu::flatten]] void visit_portable_shape(const protocol::RowLayout& layout,
+                                                             Visit visit) {
+  const RowShape shape = get_shape(layout);
+  if (layout.is_float16) return visit(Float16(), shape);
+  shape == kUsualShape ? visit(Bfloat16(), kUsualShape) : visit(Bfloat16(), shape);
+}
+
+// Calls visit(format, shape).
+template <typename Visit>
+void visit_shape(const protocol::RowLayout& layout, Visit visit) {
+#ifdef __x86_64__
+  if (F16c::supports_layout(layout)) return F16c::visit_shape(get_shape(layout), visit);
+#endif
+  visit_portable_shape(layout, visit);
+}
+
 }  // namespace
 
-SPOTPS_VECTORIZED [[gnu::flatten]] void widen_row(const protocol::RowLayout& layout,
-                                                  const std::byte* narrow_row, std::byte* row) {
+void widen_row(const protocol::RowLayout& layout, const std::byte* narrow_row, std::byte* row) {
   visit_shape(layout, [=](auto format, RowShape shape) {
     widen_shaped_row(format, shape, narrow_row, row);
   });
 }
 
-SPOTPS_VECTORIZED [[gnu::flatten]] void narrow_row(const protocol::RowLayout& layout,
-                                                   const std::byte* row, uint64_t random_seed,
-                                                   std::byte* narrow_row) {
-  visit_shape(layout, [=](auto format, RowShape shape) {
+void narrow_row(const protocol::RowLayout& layout, const std::byte* row, uint64_t random_seed,
+                std::byte* narrow_row) {
+  visit_portable_shape(layout, [=](auto format, RowShape shape) {
     narrow_shaped_row(format, shape, row, random_seed, narrow_row);
   });
 }
 
-SPOTPS_VECTORIZED [[gnu::flatten]] void widen_rows(const protocol::RowLayout& layout,
-                                                   std::span<std::byte* const> narrow_rows,
-                                                   std::byte* buffer, std::byte** rows) {
+void widen_rows(const protocol::RowLayout& layout, std::span<std::byte* const> narrow_rows,
+                std::byte* buffer, std::byte** rows) {
   visit_shape(layout, [=](auto format, RowShape shape) {
     for (size_t index = 0; index < narrow_rows.size(); ++index) {
       const std::byte* const source = narrow_rows[index];
@@ -155,10 +226,8 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void widen_rows(const protocol::RowLayout& la
   });
 }
 
-SPOTPS_VECTORIZED [[gnu::flatten]] void narrow_rows(const protocol::RowLayout& layout,
-                                                    std::span<std::byte* const> rows, uint64_t seed,
-                                                    const uint64_t* hashes,
-                                                    std::byte* const* narrow_rows) {
+void narrow_rows(const protocol::RowLayout& layout, std::span<std::byte* const> rows, uint64_t seed,
+                 const uint64_t* hashes, std::byte* const* narrow_rows) {
   visit_shape(layout, [=](auto format, RowShape shape) {
     for (size_t index = 0; index < rows.size(); ++index) {
       narrow_shaped_row(format, shape, rows[index], seed ^ hashes[index], narrow_rows[index]);

@@ -68,7 +68,7 @@ TEST(NarrowRowsTest, EveryFloat16CodeHasItsValueAndIsRestored) {
 
 TEST(NarrowRowsTest, Float16RoundsWithoutBiasAndSaturates) {
   constexpr int kSampleCount = 20'000;
-  for (const auto [lower, step] :
+  for (const auto& [lower, step] :
        {std::pair(2048.0F, 2.0F), {0, 0x1p-24F}, {0x3ffp-24F, 0x1p-24F}}) {
     int upper_count = 0;
     for (int seed = 0; seed < kSampleCount; ++seed) {
@@ -78,6 +78,34 @@ TEST(NarrowRowsTest, Float16RoundsWithoutBiasAndSaturates) {
       ASSERT_EQ(round_value(65'510.0F + static_cast<float>(seed), seed, kFloat16Layout), 65'504);
     }
     EXPECT_NEAR(upper_count, kSampleCount / 8.0, 250);  // Five standard deviations.
+  }
+}
+
+// narrow_row is the portable code, and so is widen_row for one column.
+TEST(NarrowRowsTest, BatchesOfFloat16RowsHaveThePortableBits) {
+  constexpr size_t kDimension = 32;
+  const protocol::RowLayout layout = protocol::make_row_layout(
+      *protocol::parse_table_spec(fmt::format("t:float32:{}:add:storage=float16", kDimension)));
+  for (uint64_t seed = 0; seed < 4000; ++seed) {
+    std::array<uint32_t, kDimension> bits = {0, 1U << 31, 0x7f800000, 0xff800000, 0xff7fffff};
+    for (size_t column = 5; column < kDimension; ++column)
+      bits[column] = base::mix64(seed * kDimension + column);
+    std::array<uint16_t, kDimension> expected_codes = {};
+    std::array<uint16_t, kDimension> codes = {};
+    auto* const row = reinterpret_cast<std::byte*>(bits.data());
+    auto* const narrow = reinterpret_cast<std::byte*>(codes.data());
+    const uint64_t hash = 5;
+    narrow_row(layout, row, seed ^ hash, reinterpret_cast<std::byte*>(expected_codes.data()));
+    narrow_rows(layout, {&row, 1}, seed, &hash, &narrow);
+    ASSERT_EQ(codes, expected_codes);
+    widen_row(layout, narrow, row);
+    for (size_t column = 0; column < kDimension; ++column) {
+      const uint32_t code = codes[column];
+      uint32_t expected_bits = 0;
+      widen_row(kFloat16Layout, reinterpret_cast<const std::byte*>(&code),
+                reinterpret_cast<std::byte*>(&expected_bits));
+      ASSERT_EQ(bits[column], expected_bits);
+    }
   }
 }
 
