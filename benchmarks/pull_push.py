@@ -1,6 +1,6 @@
 """Measures pull + push throughput through the client library, and checks the model.
 
-Each unit pulls 25,000 distinct, unsorted, Zipf-distributed 64-bit keys and pushes a gradient of 1
+Each unit pulls 25,000 distinct, unsorted, Zipf-distributed 64-bit keys and pushes a fixed gradient
 for each to an AdaGrad table, with two replicas and fdatasync. A key counts once, though it is both
 pulled and pushed. All processes share 16 cores and the disk of --directory. The time runs from the
 first grant to the last commit. Other arguments, such as --tls, are passed to `train`.
@@ -26,6 +26,8 @@ WORKER_COMMANDS = {
 }
 KEYS_PER_UNIT = 25_000
 BATCH_COUNT = 1280  # Units cycle through this many sets of keys, 11.6M distinct keys in all.
+# A quantized row is exact if its largest value is the largest code. The other gradients are 1.
+FIRST_GRADIENTS = {"float32": 1, "bfloat16": 1, "int8": 127, "int4": 7}
 RANK_COUNT = 10**8
 # Odd, so multiplying by it maps ranks to distinct keys that use all 64 bits.
 KEY_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
@@ -51,16 +53,19 @@ def prepare_key_file(directory: Path) -> Path:
 
 
 def check_answer(model: spotps.Model, directory: Path, key_path: Path, unit_count: int,
-                 keys_per_unit: int = KEYS_PER_UNIT) -> None:
+                 keys_per_unit: int = KEYS_PER_UNIT, first_gradient: int = 1) -> None:
     """All gradients are equal, so a key's AdaGrad accumulators count the units that updated it."""
     batches = np.fromfile(key_path, np.uint64).reshape(-1, keys_per_unit)
     use_counts = np.bincount(np.arange(unit_count) % len(batches), minlength=len(batches))
     # A sum of count * key modulo 2**64 exposes any lost or repeated update.
     expected_sum = (batches.sum(axis=1) * use_counts.astype(np.uint64)).sum(keepdims=True)
-    sums = np.zeros(model["weights"].dimension, np.uint64)
+    squares = np.array([first_gradient**2] + [1] * (model["weights"].dimension - 1), np.float64)
+    sums = np.zeros(1, np.uint64)
     for part in model.metadata["tables"][0]["parts"]:
         records = np.load(directory / part["file"])
-        sums += (records["state"].astype(np.uint64) * records["key"][:, None]).sum(axis=0)
+        state = records["state"].reshape(len(records), -1)
+        counts = np.rint(state / (squares if state.shape[1] > 1 else squares.mean()))
+        sums = sums + (counts.astype(np.uint64) * records["key"][:, None]).sum(axis=0)
     if (sums != expected_sum).any():
         sys.exit(f"the sums of count * key are {sums}; expected {expected_sum}")
 
@@ -72,8 +77,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--dimension", type=int, default=1)
     parser.add_argument("--keys-per-unit", type=int, default=KEYS_PER_UNIT,
                         choices=[100, 1000, 5000, KEYS_PER_UNIT])
-    parser.add_argument("--wire", choices=["float32", "bfloat16", "int8", "int4"],
-                        default="float32")
+    parser.add_argument("--wire", choices=FIRST_GRADIENTS, default="float32")
     parser.add_argument("--narrow-rows", action="store_true",
                         help="rowwise-adagrad with storage=float16, as in dcn")
     parser.add_argument("--units", type=int, help="default: 24,000 / dimension ** 0.25")
@@ -100,7 +104,7 @@ def main() -> None:
     assert job.partition_count is not None and job.clock_count is not None
     unit_count = job.partition_count * job.clock_count
     command = [*WORKER_COMMANDS[arguments.language], str(key_path), str(arguments.keys_per_unit),
-               str(arguments.pipeline_depth)]
+               str(arguments.pipeline_depth), str(FIRST_GRADIENTS[arguments.wire])]
     with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as run_directory:
         output_directory = Path(run_directory) / "out"
         with spotps.LocalCluster(job, output_directory, worker_command=command,
@@ -108,7 +112,7 @@ def main() -> None:
                                  arguments=train_arguments) as cluster:
             model = cluster.wait()
         check_answer(model, output_directory / "model", key_path, unit_count,
-                     arguments.keys_per_unit)
+                     arguments.keys_per_unit, FIRST_GRADIENTS[arguments.wire])
         report = json.loads((output_directory / "report.json").read_text())
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     key_count = unit_count * arguments.keys_per_unit

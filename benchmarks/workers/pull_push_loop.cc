@@ -18,11 +18,14 @@ struct StartedUnit {
 };
 
 Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
-                 uint32_t pipeline_depth, std::chrono::nanoseconds unit_interval) {
+                 uint32_t pipeline_depth, std::chrono::nanoseconds unit_interval,
+                 float first_gradient) {
   const JobInfo& job = worker.get_job();
   std::vector<uint64_t> keys(key_count);
   std::vector<float> rows(key_count * job.tables[kTable].dimension);
-  const std::vector<float> gradients(rows.size(), 1);
+  std::vector<float> gradients(rows.size(), 1);
+  for (size_t index = 0; index < rows.size(); index += job.tables[kTable].dimension)
+    gradients[index] = first_gradient;
   std::deque<StartedUnit> started_units;
   Clock::time_point next_start_time;
   while (true) {
@@ -54,11 +57,11 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
 }  // namespace
 
 Status run_pull_push_worker(size_t key_count, const KeySource& read_keys, uint32_t pipeline_depth,
-                            std::chrono::nanoseconds unit_interval) {
+                            std::chrono::nanoseconds unit_interval, float first_gradient) {
   Result<Worker> worker = Worker::connect({.pipeline_depth = pipeline_depth});
-  Status status = worker.ok()
-                      ? run_units(*worker, key_count, read_keys, pipeline_depth, unit_interval)
-                      : worker.status();
+  Status status = worker.ok() ? run_units(*worker, key_count, read_keys, pipeline_depth,
+                                          unit_interval, first_gradient)
+                              : worker.status();
   if (status.ok()) status = worker->finish();
   return status.code() == ErrorCode::kAborted ? Status() : status;
 }

@@ -168,11 +168,12 @@ struct F16c {
     std::memcpy(&bits, row + 4 * column, sizeof(bits));
     const Integers fractions =
         draw_chunk_random(random_seed, column - offset) * factors >> (32 - Float16::kShift);
-    Integers powers = bits & kExponentMask;
-    powers = powers < Float16::kMinNormalBits ? Float16::kMinNormalBits : powers;
-    powers =
-        powers < (Float16::kMaxBits & kExponentMask) ? powers : Float16::kMaxBits & kExponentMask;
-    const __m256 steps = reinterpret_cast<__m256>(powers | (bits & 1U << 31)) * 0x1p-23F;
+    const __m256i exponents =
+        _mm256_min_epi32(_mm256_max_epi32(reinterpret_cast<__m256i>(bits & kExponentMask),
+                                          _mm256_set1_epi32(Float16::kMinNormalBits)),
+                         _mm256_set1_epi32(Float16::kMaxBits & kExponentMask));
+    const Integers powers = reinterpret_cast<Integers>(exponents) | (bits & 1U << 31);
+    const __m256 steps = reinterpret_cast<__m256>(powers) * 0x1p-23F;
     const __m256 sums = reinterpret_cast<__m256>(bits) +
                         steps * _mm256_cvtepi32_ps(reinterpret_cast<__m256i>(fractions));
     _mm_storeu_si128(reinterpret_cast<__m128i_u*>(narrow_row + 2 * column),

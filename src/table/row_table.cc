@@ -17,13 +17,19 @@ namespace {
 constexpr size_t kHashBytes = OrderedHashMap::kHashBytes;
 constexpr size_t kMaxRecordBytes = kHashBytes + OrderedHashMap::kMaxPayloadBytes;
 
+// Intel's processors keep more of these in flight than of prefetches into the L1 cache.
+void prefetch_to_l2(const std::byte* address) {
+  __builtin_prefetch(address, /*rw=*/0, /*locality=*/2);
+  asm volatile("");  // As in base::prefetch_line.
+}
+
 // The hardware prefetches the rest of a longer row.
 void prefetch_row(const std::byte* row, size_t row_bytes) {
   const size_t last_offset = std::min(row_bytes, 4 * base::kCacheLineBytes) - 1;
   for (size_t offset = 0; offset < last_offset; offset += base::kCacheLineBytes) {
-    base::prefetch_line(row + offset);
+    prefetch_to_l2(row + offset);
   }
-  base::prefetch_line(row + last_offset);
+  prefetch_to_l2(row + last_offset);
 }
 
 // A branch on absent rows would be unpredictable.
