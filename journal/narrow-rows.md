@@ -20,4 +20,4 @@ checks the resulting bound of 8 bytes for each parameter over both replicas.
 ## Not measured
 
 The cost in server CPU time, and the effect on a model's quality. Each rounding adds noise of up to 1/256 of the value in standard deviation, however small the step, so frequent rows drift the most.
-No built-in model uses the format yet.
+[sparse-wire.md](sparse-wire.md) has later measurements, and why `dcn` uses float16 instead.

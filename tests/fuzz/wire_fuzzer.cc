@@ -23,7 +23,7 @@ constexpr std::array kTables = {"sums:int64:1:add",
                                 "wide:float32:17:adagrad",
                                 "plain:float32:2:sgd",
                                 "factors:float32:1:adagrad",
-                                "embeddings:float32:16:rowwise-adagrad:storage=bfloat16"};
+                                "embeddings:float32:16:rowwise-adagrad:storage=float16"};
 
 // Yields zeros after the end of the input.
 class InputReader {

@@ -1,4 +1,4 @@
-"""Tables with `rowwise-adagrad` and `storage=bfloat16`."""
+"""Tables with `rowwise-adagrad` and 16-bit storage."""
 
 import json
 import sys
@@ -62,13 +62,14 @@ with spotps.Worker() as worker:
 """
 
 
-def test_replicas_are_identical_after_restarts_and_a_copy(start_process, tmp_path):
+@pytest.mark.parametrize("options", ["storage=bfloat16", "storage=float16:wire=int4"])
+def test_replicas_are_identical_after_restarts_and_a_copy(start_process, tmp_path, options):
     group = ServerGroup(start_process, tmp_path)
     group.start_servers("abc", options=["--checkpoint-interval-ms", 500])
     group.job_arguments = [
         "--model=custom", "--partitions=1", "--clocks=100", "--servers=3", "--shards=3", "--output",
         group.output_directory,
-        "--table=rows:float32:16:rowwise-adagrad:storage=bfloat16:initial_stddev=1"]
+        "--table=rows:float32:16:rowwise-adagrad:initial_stddev=1:" + options]
     group.start_submitter()
     group.wait_for_status(lambda status: status["phase"] == "running", "the job")
     group.submitter.kill()  # The job then stays sealed.
