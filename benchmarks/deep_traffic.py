@@ -175,7 +175,8 @@ def measure_job(arguments: argparse.Namespace, train_arguments: list[str],
         finally:
             process.terminate()
     print_latencies(first, last, traces, arguments.run_size)
-    return (last.totals - first.totals) / (last.unit_count - first.unit_count) / arguments.run_size
+    example_count = (last.unit_count - first.unit_count) * arguments.run_size
+    return np.asarray((last.totals - first.totals) / example_count)
 
 
 def main() -> None:

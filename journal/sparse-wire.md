@@ -60,7 +60,8 @@ an example. Three servers take 1.3 to 1.4 us. Lookups are about half of the tabl
 
 ## Fan-out
 
-Server CPU time for each example should grow by at most 30% from 24 to 96 servers. FANOUT
+Server CPU time for each example should grow by at most 30% from 24 to 96 servers. **That is missed.** Before the last two changes, `--parts replay --rows 4e7 --workers 48`
+took 2.26, 2.29 and 2.21 us with 24 servers, and 3.62, 3.78 and 3.09 with 96, idle.
 
 - An idle server takes 7 ms of each second. At 20 pushes a second, which is what four cores of real workers reach, that looks like 0.35 ms for each push.
   So the part `replay` of the benchmark has workers that only pull and push recorded keys.
