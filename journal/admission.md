@@ -81,7 +81,8 @@ An update that one server cannot receive even alone pauses the job, with its siz
 | Stop reading a socket until its frame fits | Not built. Two servers can each accept a different attempt, and wait forever for the other's to commit. |
 | Ask each server for a reservation | Not built: the same deadlock, and a round trip to every server. |
 | A permit for every push | Not built. It would add a round trip to runs of `lr` that take milliseconds. |
-| A permit that lasts as long as its attempt | Not built. With space for one push, a worker that reaches no server would block its own backup. A permit counts for 2 s; the servers' budgets then show what has arrived. |
+| A permit that counts for 2 s, or until its commit | Failed under load: three servers of 450 MiB aborted, probably because the next permit followed a budget from before the last stage. A permit now counts until the servers report from after its commit. |
+| A permit that always counts | Not built. With space for one push, a worker that reaches no server would block its own backup. Its report of that ends the reservation. |
 | Buffers may use half of the reserve, as before | Failed. After replicas had moved away, the pool kept its size, and a lone update of 5 MiB paused the job again. They may now use three quarters. |
 
 The additional messages exposed an older fault in simulation seed 7079, whose network resets connections at random messages. A unit lost its worker's connection eight times, and

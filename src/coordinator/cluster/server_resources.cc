@@ -129,13 +129,13 @@ std::string describe_oversized_initial_model(const pb::JobSpec& spec,
       servers.size(), available_bytes / kMebibyte);
 }
 
-std::vector<std::optional<pb::StageBudget>> list_stage_budgets(
+std::vector<std::optional<ReportedBudget>> list_stage_budgets(
     std::span<const ServerHealth> servers) {
-  std::vector<std::optional<pb::StageBudget>> budgets(servers.size());
+  std::vector<std::optional<ReportedBudget>> budgets(servers.size());
   for (size_t index = 0; index < servers.size(); ++index) {
     const pb::ServerResources& resources = servers[index].report.resources();
     if (servers[index].liveness != Liveness::kLost && resources.has_stage_budget())
-      budgets[index] = resources.stage_budget();
+      budgets[index] = {resources.stage_budget(), servers[index].report.received_index()};
   }
   return budgets;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "coordinator/cluster/server_monitor.h"
+#include "coordinator/job/stage_permits.h"
 
 // Pure functions that tell what fits into the servers' memory, disks and file descriptors.
 
@@ -39,7 +40,7 @@ bool is_on_full_disk(std::span<const ServerHealth> servers, const ServerHealth& 
 bool is_shortage_shared(std::span<const ServerHealth> servers);
 
 // Returns the budget of each server; nullopt if it is lost or has not reported one.
-std::vector<std::optional<pb::StageBudget>> list_stage_budgets(
+std::vector<std::optional<ReportedBudget>> list_stage_budgets(
     std::span<const ServerHealth> servers);
 
 // Returns, for example, "1200 MiB of memory": what replica_count replicas need of the resource that

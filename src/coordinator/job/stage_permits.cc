@@ -3,14 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "rpc/timing.h"
-
 namespace spotps::coordinator {
 namespace {
-
-// The budgets then exclude whatever has arrived. So a worker that cannot reach a server delays
-// other pushes, its backup's included, for no longer.
-constexpr base::Duration kReservationTimeout = 2 * rpc::kNodeTimeout;
 
 void add_sizes(const std::vector<pb::StageSize>& sizes, std::vector<pb::StageSize>& sums) {
   for (size_t index = 0; index < std::min(sizes.size(), sums.size()); ++index) {
@@ -21,13 +15,38 @@ void add_sizes(const std::vector<pb::StageSize>& sizes, std::vector<pb::StageSiz
 
 }  // namespace
 
-void StagePermits::set_budgets(std::vector<std::optional<pb::StageBudget>> budgets) {
+void StagePermits::set_budgets(std::vector<std::optional<ReportedBudget>> budgets) {
   budgets_ = std::move(budgets);
   min_budget_bytes_ = UINT64_MAX;
-  for (const std::optional<pb::StageBudget>& budget : budgets_) {
-    if (!budget) continue;
-    const uint64_t budget_bytes = std::min(budget->payload_bytes(), budget->total_bytes());
-    min_budget_bytes_ = std::min(min_budget_bytes_, budget->has_waiting_stage() ? 0 : budget_bytes);
+  for (const std::optional<ReportedBudget>& report : budgets_) {
+    if (!report) continue;
+    const pb::StageBudget& budget = report->budget;
+    const uint64_t budget_bytes = std::min(budget.payload_bytes(), budget.total_bytes());
+    min_budget_bytes_ = std::min(min_budget_bytes_, budget.has_waiting_stage() ? 0 : budget_bytes);
+  }
+  std::erase_if(permits_, [this](const auto& entry) { return is_in_budgets(entry.second); });
+}
+
+bool StagePermits::is_in_budgets(const Permit& permit) const {
+  if (!permit.end_index) return false;
+  for (size_t index = 0; index < std::min(permit.sizes.size(), budgets_.size()); ++index) {
+    const std::optional<ReportedBudget>& report = budgets_[index];
+    if (report && permit.sizes[index].payload_bytes() > 0 && report->log_index <= *permit.end_index)
+      return false;
+  }
+  return true;
+}
+
+void StagePermits::end_reservation(protocol::AttemptId attempt_id) {
+  const auto entry = permits_.find(attempt_id);
+  if (entry != permits_.end()) entry->second.is_reserved = false;
+}
+
+void StagePermits::end_attempts(absl::FunctionRef<bool(protocol::AttemptId)> has_ended,
+                                protocol::LogIndex durable_index) {
+  std::erase_if(requests_, [&](const auto& entry) { return has_ended(entry.first); });
+  for (auto& [attempt_id, permit] : permits_) {
+    if (!permit.end_index && has_ended(attempt_id)) permit.end_index = durable_index;
   }
 }
 
@@ -40,19 +59,25 @@ void StagePermits::add_request(protocol::AttemptId attempt_id,
   requests_[attempt_id].assign(sizes.begin(), sizes.end());
 }
 
-std::vector<protocol::AttemptId> StagePermits::take_permits(base::TimePoint now) {
+void StagePermits::clear_attempts() {
+  requests_.clear();
+  permits_.clear();
+  oversized_stage_.reset();
+}
+
+std::vector<protocol::AttemptId> StagePermits::take_permits() {
   oversized_stage_.reset();
   std::vector<protocol::AttemptId> attempt_ids;
   if (requests_.empty()) return attempt_ids;
   Sizes reserved_sizes(budgets_.size());
   for (const auto& [attempt_id, permit] : permits_) {
-    if (now - permit.start_time < kReservationTimeout) add_sizes(permit.sizes, reserved_sizes);
+    if (permit.is_reserved) add_sizes(permit.sizes, reserved_sizes);
     if (requests_.erase(attempt_id) > 0) attempt_ids.push_back(attempt_id);
   }
   while (!requests_.empty() && has_space(requests_.begin()->second, reserved_sizes)) {
     auto request = requests_.extract(requests_.begin());
     add_sizes(request.mapped(), reserved_sizes);
-    permits_[request.key()] = {std::move(request.mapped()), now};
+    permits_[request.key()] = {std::move(request.mapped())};
     attempt_ids.push_back(request.key());
   }
   return attempt_ids;
@@ -62,18 +87,19 @@ std::vector<protocol::AttemptId> StagePermits::take_permits(base::TimePoint now)
 // and otherwise the server keeps it waiting and reports the shortage.
 bool StagePermits::has_space(const Sizes& sizes, const Sizes& reserved_sizes) {
   for (protocol::ServerId id = 0; id < std::min(sizes.size(), budgets_.size()); ++id) {
-    const std::optional<pb::StageBudget>& budget = budgets_[id];
+    const std::optional<ReportedBudget>& report = budgets_[id];
     const pb::StageSize& size = sizes[id];
     const pb::StageSize& reserved = reserved_sizes[id];
-    if (!budget || size.payload_bytes() == 0) continue;
-    if (budget->has_waiting_stage()) return false;
+    if (!report || size.payload_bytes() == 0) continue;
+    const pb::StageBudget& budget = report->budget;
+    if (budget.has_waiting_stage()) return false;
     if (reserved.payload_bytes() == 0) {
-      if (size.payload_bytes() <= budget->payload_bytes()) continue;
+      if (size.payload_bytes() <= budget.payload_bytes()) continue;
       if (permits_.empty()) oversized_stage_ = {id, size.payload_bytes()};
       return false;
     }
-    if (reserved.payload_bytes() + size.payload_bytes() > budget->payload_bytes() / 2 ||
-        reserved.total_bytes() + size.total_bytes() > budget->total_bytes() / 2) {
+    if (reserved.payload_bytes() + size.payload_bytes() > budget.payload_bytes() / 2 ||
+        reserved.total_bytes() + size.total_bytes() > budget.total_bytes() / 2) {
       return false;
     }
   }
@@ -82,7 +108,7 @@ bool StagePermits::has_space(const Sizes& sizes, const Sizes& reserved_sizes) {
 
 bool StagePermits::has_waiting_stage() const {
   return std::ranges::any_of(
-      budgets_, [](const auto& budget) { return budget && budget->has_waiting_stage(); });
+      budgets_, [](const auto& report) { return report && report->budget.has_waiting_stage(); });
 }
 
 }  // namespace spotps::coordinator

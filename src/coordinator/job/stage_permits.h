@@ -1,10 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 #include <vector>
 
-#include "base/executor.h"
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
 
@@ -16,6 +17,11 @@ struct OversizedStage {
   uint64_t payload_bytes = 0;
 };
 
+struct ReportedBudget {
+  pb::StageBudget budget;
+  protocol::LogIndex log_index = 0;  // The last that the server had received.
+};
+
 // Decides when computed updates may be sent, because a server allocates a payload as it arrives.
 // Half of each server's budget is for updates that are small enough to need no permit. The others
 // share the second half, oldest attempt first. One order for all servers prevents two attempts from
@@ -23,7 +29,7 @@ struct OversizedStage {
 class StagePermits {
  public:
   // By server ID; nullopt if a server's budget is unknown, which limits nothing.
-  void set_budgets(std::vector<std::optional<pb::StageBudget>> budgets);
+  void set_budgets(std::vector<std::optional<ReportedBudget>> budgets);
 
   // Returns WorkerUpdate.max_unannounced_stage_bytes if attempt_count attempts may push at once.
   uint64_t get_max_unannounced_bytes(size_t attempt_count) const;
@@ -32,17 +38,18 @@ class StagePermits {
   void add_request(protocol::AttemptId attempt_id,
                    const google::protobuf::RepeatedPtrField<pb::StageSize>& sizes);
 
-  // Forgets the attempts for which has_ended returns true.
-  template <typename Predicate>
-  void remove_attempts(Predicate has_ended) {
-    const auto matches = [&](const auto& entry) { return has_ended(entry.first); };
-    std::erase_if(requests_, matches);
-    std::erase_if(permits_, matches);
-    if (requests_.empty()) oversized_stage_.reset();
-  }
+  // Call it if the attempt's worker cannot reach a server. It must not delay its own backup.
+  void end_reservation(protocol::AttemptId attempt_id);
+
+  // An ended attempt keeps its reservation until the servers have reported budgets from after
+  // durable_index, which account for its stages.
+  void end_attempts(absl::FunctionRef<bool(protocol::AttemptId)> has_ended,
+                    protocol::LogIndex durable_index);
+
+  void clear_attempts();
 
   // Returns the attempts that may now send their stages.
-  std::vector<protocol::AttemptId> take_permits(base::TimePoint now);
+  std::vector<protocol::AttemptId> take_permits();
 
   // Both describe the last take_permits.
   size_t get_waiting_count() const { return requests_.size(); }
@@ -55,12 +62,14 @@ class StagePermits {
 
   struct Permit {
     Sizes sizes;
-    base::TimePoint start_time;
+    bool is_reserved = true;
+    std::optional<protocol::LogIndex> end_index;  // Precedes the record that decides its attempt.
   };
 
+  bool is_in_budgets(const Permit& permit) const;
   bool has_space(const Sizes& sizes, const Sizes& reserved_sizes);
 
-  std::vector<std::optional<pb::StageBudget>> budgets_;
+  std::vector<std::optional<ReportedBudget>> budgets_;
   uint64_t min_budget_bytes_ = UINT64_MAX;
   std::map<protocol::AttemptId, Sizes> requests_;
   std::map<protocol::AttemptId, Permit> permits_;

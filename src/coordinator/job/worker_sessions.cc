@@ -96,6 +96,8 @@ void WorkerSessions::handle_report(net::ConnectionId connection, const pb::Worke
   schedule_flush();
   if (report.sequence() < session.report_sequence) return;
   for (const pb::WorkerReport::Attempt& attempt : report.attempts()) {
+    if (!report.unresponsive_server_ids().empty())
+      stage_permits_.end_reservation(attempt.attempt_id());
     if (!attempt.announced_stage_sizes().empty())
       stage_permits_.add_request(attempt.attempt_id(), attempt.announced_stage_sizes());
   }
@@ -180,7 +182,7 @@ void WorkerSessions::flush_effects() {
   }
   if (!log_.is_job_running()) scheduler_.reset();
   if (!scheduler_) {
-    stage_permits_.remove_attempts([](protocol::AttemptId) { return true; });
+    stage_permits_.clear_attempts();
     return;
   }
   const bool is_training_delayed = context_.get_running_time() < training_delay_end_time_ &&
@@ -215,14 +217,15 @@ void WorkerSessions::flush_effects() {
 }
 
 void WorkerSessions::add_stage_permits(SchedulerEffects& effects) {
-  stage_permits_.remove_attempts(
-      [this](protocol::AttemptId attempt_id) { return !scheduler_->find_lease(attempt_id); });
-  for (const protocol::AttemptId id : stage_permits_.take_permits(context_.get_running_time())) {
+  stage_permits_.end_attempts(
+      [this](protocol::AttemptId attempt_id) { return !scheduler_->find_lease(attempt_id); },
+      log_.get_durable_state().get_log_index());
+  for (const protocol::AttemptId id : stage_permits_.take_permits()) {
     effects.updates[scheduler_->find_lease(id)->worker_id].add_permitted_attempt_ids(id);
   }
 }
 
-void WorkerSessions::set_stage_budgets(std::vector<std::optional<pb::StageBudget>> budgets,
+void WorkerSessions::set_stage_budgets(std::vector<std::optional<ReportedBudget>> budgets,
                                        bool is_shortage_lasting) {
   stage_permits_.set_budgets(std::move(budgets));
   if (scheduler_ && is_shortage_lasting && stage_permits_.has_waiting_stage())

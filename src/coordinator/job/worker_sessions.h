@@ -40,7 +40,7 @@ class WorkerSessions {
   // No unit is granted while the reason is not empty.
   void set_pause_reason(std::string reason) { pause_reason_ = std::move(reason); }
   // With is_shortage_lasting, a stage that waits on a server has all pushes but the oldest revoked.
-  void set_stage_budgets(std::vector<std::optional<pb::StageBudget>> budgets,
+  void set_stage_budgets(std::vector<std::optional<ReportedBudget>> budgets,
                          bool is_shortage_lasting);
   const StagePermits& get_stage_permits() const { return stage_permits_; }
   // See StatusRequest.training_delay_ms.

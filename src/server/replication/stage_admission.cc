@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/saturating.h"
 #include "server/storage/checkpoint_directory.h"
 #include "table/row_table.h"
 
@@ -76,7 +77,10 @@ uint64_t StageAdmission::estimate_attempt_bytes() const {
 
 pb::StageBudget StageAdmission::get_budget(uint64_t wal_bytes) const {
   pb::StageBudget budget;
-  budget.set_payload_bytes(memory_.get_grantable_buffer_bytes() / kCopyCount);
+  // The last measurement may lack the admitted payloads, and lacks the rows that they will add.
+  const uint64_t reserved_bytes = reserved_->payload_bytes + reserved_->growth_bytes;
+  budget.set_payload_bytes(
+      base::subtract_saturating(memory_.get_grantable_buffer_bytes(), reserved_bytes) / kCopyCount);
   budget.set_total_bytes(std::min(memory_.get_grantable_bytes() / kCopyCount, wal_bytes));
   budget.set_has_waiting_stage(!awaited_resource_.empty());
   return budget;

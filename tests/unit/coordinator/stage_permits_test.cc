@@ -3,21 +3,19 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "rpc/timing.h"
-
 namespace spotps::coordinator {
 namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-pb::StageBudget make_budget(uint64_t payload_bytes, uint64_t total_bytes,
-                            bool has_waiting_stage = false) {
+ReportedBudget make_budget(uint64_t payload_bytes, uint64_t total_bytes,
+                           bool has_waiting_stage = false, protocol::LogIndex log_index = 0) {
   pb::StageBudget budget;
   budget.set_payload_bytes(payload_bytes);
   budget.set_total_bytes(total_bytes);
   budget.set_has_waiting_stage(has_waiting_stage);
-  return budget;
+  return {budget, log_index};
 }
 
 class StagePermitsTest : public testing::Test {
@@ -34,11 +32,11 @@ class StagePermitsTest : public testing::Test {
   }
 
   void end_attempt(protocol::AttemptId ended_id) {
-    permits_.remove_attempts([&](protocol::AttemptId id) { return id == ended_id; });
+    permits_.end_attempts([&](protocol::AttemptId id) { return id == ended_id; },
+                          /*durable_index=*/7);
   }
 
   StagePermits permits_;
-  base::TimePoint now_;
 };
 
 TEST_F(StagePermitsTest, UnannouncedPushesShareHalfOfTheSmallestBudget) {
@@ -54,40 +52,43 @@ TEST_F(StagePermitsTest, NoAttemptOvertakesAnOlderOne) {
   add_request(3, {50, 100});
   add_request(2, {40, 200});
   add_request(1, {40, 200});
-  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1, 2));
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(1, 2));
   EXPECT_EQ(permits_.get_waiting_count(), 2);
   end_attempt(2);
-  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(3, 4));
+  permits_.set_budgets({make_budget(1000, 400, false, 8), make_budget(1000, 4000, false, 7)});
+  EXPECT_THAT(permits_.take_permits(), IsEmpty());
+  permits_.set_budgets({make_budget(1000, 400, false, 8), make_budget(1000, 4000, false, 8)});
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(3, 4));
 }
 
 TEST_F(StagePermitsTest, RepeatsALostPermitWithoutReservingItTwice) {
   permits_.set_budgets({make_budget(400, 1000)});
   add_request(1, {100});
-  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1));
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(1));
   add_request(1, {100});
   add_request(2, {100});
-  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1, 2));
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(1, 2));
 }
 
 TEST_F(StagePermitsTest, AStuckPushDelaysOthersOnlyWhileAServerLacksSpace) {
   permits_.set_budgets({make_budget(100, 0)});
   add_request(1, {100});
   add_request(2, {100});
-  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1));
-  now_ += rpc::kReassignmentDeadline / 4;
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(1));
+  permits_.end_reservation(1);
   permits_.set_budgets({make_budget(100, 0, /*has_waiting_stage=*/true)});
-  EXPECT_THAT(permits_.take_permits(now_), IsEmpty());
+  EXPECT_THAT(permits_.take_permits(), IsEmpty());
   permits_.set_budgets({make_budget(100, 0)});
-  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(2));
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(2));
 }
 
 TEST_F(StagePermitsTest, NamesAStageThatDoesNotFitAlone) {
   permits_.set_budgets({make_budget(0, 0), make_budget(100, 100)});
   add_request(1, {0, 101});
-  EXPECT_THAT(permits_.take_permits(now_), IsEmpty());
+  EXPECT_THAT(permits_.take_permits(), IsEmpty());
   EXPECT_EQ(permits_.get_oversized_stage().value().server_id, 1);
   add_request(1, {0, 60});
-  EXPECT_THAT(permits_.take_permits(now_), ElementsAre(1));
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(1));
   EXPECT_FALSE(permits_.get_oversized_stage());
 }
 
