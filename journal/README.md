@@ -22,6 +22,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [One rule for backup attempts](one-backup-rule.md)
 - [What each scheduling mechanism gains](scheduling-mechanisms.md)
 - [Splitting the scheduler](scheduler-parts.md)
+- [The deep model on a fleet](deep-fleet.md)
 - [An attempt covers a run of units](runs-of-units.md)
 - [Assign early, grant late](splits.md)
 - [Parts of splits, for heavy models](split-parts.md)
