@@ -40,12 +40,13 @@ def run_worker() -> None:
         for unit in worker.units():
             examples = unit.examples
             with spotps.torch.train_unit(network, unit):
+                logits = network(examples)
                 loss = binary_cross_entropy_with_logits(
-                    network(examples), torch.from_numpy(examples.labels),
+                    logits, torch.from_numpy(examples.labels),
                     torch.from_numpy(examples.weights), reduction="sum")
                 if not unit.is_validation:
                     (loss / (examples.weights.mean() or 1)).backward()
-            unit.set_loss(loss.item())
+            unit.set_predictions(logits.detach().sigmoid())
             unit.start_push()
 
 

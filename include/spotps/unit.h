@@ -47,6 +47,7 @@ struct UnitMetrics {
   // For built-in models: the parts of example_count and label_sum from rows of weight 0.
   uint64_t zero_weight_example_count = 0;
   double zero_weight_label_sum = 0;
+  std::string encoded_quality = {};  // Only the library sets it.
 };
 
 // One table's part of Unit::start_pulls.
@@ -122,6 +123,9 @@ class Unit {
   // Returns whether the unit has rows of --validation. Its pulls read the final model, its updates
   // are discarded, and the loss in its metrics is the job's held-out loss.
   bool is_validation() const;
+  // Whether this validation unit reads --init-model instead, with which the gate compares the
+  // model.
+  bool reads_init_model() const;
 
   // Returns the unit's rows, possibly none, in a job with --data. They were read before the unit
   // was granted. The first call sets example_count and label_sum in the metrics. In another job, it
@@ -185,6 +189,12 @@ class Unit {
   // Sets the metrics from the examples and the sum of their losses, each times its weight. Returns
   // kFailedPrecondition before read_examples.
   Status set_loss(double loss_sum);
+
+  // Reports a probability for each of the examples, from before the unit's updates, which adds to
+  // the job's log-loss, AUC and calibration. It also sets the loss to the log-loss, unless the unit
+  // has one. Returns kInvalidArgument unless all probabilities and labels are in [0, 1], and
+  // kFailedPrecondition before read_examples.
+  Status set_predictions(std::span<const float> probabilities);
 
   // Applies all buffered updates atomically, or none. Blocks until the outcome is known. Returns
   // kInvalidArgument, and fails the unit, if a sum of updates is not finite or a server refuses the

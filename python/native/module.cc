@@ -174,6 +174,8 @@ void bind_unit(py::module_& module) {
       .def("is_revoked", [](SharedUnit& shared) { return shared.get_unit().is_revoked(); })
       .def("has_ended", [](SharedUnit& shared) { return shared.call(&Unit::has_ended); })
       .def("is_validation", [](SharedUnit& shared) { return shared.get_unit().is_validation(); })
+      .def("reads_init_model",
+           [](SharedUnit& shared) { return shared.get_unit().reads_init_model(); })
       .def("read_examples", &read_examples)
       .def("start_pulls", &start_pulls)
       .def("assign", &assign_rows)
@@ -199,6 +201,11 @@ void bind_unit(py::module_& module) {
       .def("set_loss",
            [](SharedUnit& shared, double loss_sum) {
              raise_if_error(shared.call([&](Unit& unit) { return unit.set_loss(loss_sum); }));
+           })
+      .def("set_predictions",
+           [](SharedUnit& shared, const py::array_t<float, py::array::c_style>& probabilities) {
+             const std::span<const float> values(probabilities.data(), probabilities.size());
+             raise_if_error(shared.call([&](Unit& unit) { return unit.set_predictions(values); }));
            })
       .def("start_push",
            [](SharedUnit& shared) { return unwrap_result(shared.call(&Unit::start_push)); })

@@ -66,6 +66,7 @@ class Unit:
         self.clock = native_unit.get_clock()
         self.attempt_id = native_unit.get_attempt_id()
         self.is_validation = native_unit.is_validation()
+        self.reads_init_model = native_unit.reads_init_model()
         self._examples: Examples | None = None
         if job.field_count > 0 and (native_examples := native_unit.read_examples()) is not None:
             self._examples = Examples(native_examples)
@@ -165,6 +166,14 @@ class Unit:
     def set_loss(self, loss_sum: float) -> None:
         """Sets the metrics from examples and the sum of their losses, each times its weight."""
         self._native_unit.set_loss(loss_sum)
+
+    def set_predictions(self, probabilities: ArrayLike) -> None:
+        """Reports a probability for each of examples, from before the unit's updates.
+
+        They add to the job's log-loss, AUC and calibration. The unit's loss becomes their log-loss,
+        unless it has one. Raises ValueError for a wrong count, or a value outside [0, 1].
+        """
+        self._native_unit.set_predictions(np.ascontiguousarray(probabilities, dtype=np.float32))
 
     def push(self) -> bool:
         """Applies all buffered updates atomically, or none. Blocks.

@@ -26,6 +26,7 @@ void add_status_command(CLI::App& app);
 void add_cancel_command(CLI::App& app);
 void add_drain_server_command(CLI::App& app);
 void add_predict_command(CLI::App& app);
+void add_evaluate_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_convert_command(CLI::App& app);

@@ -134,6 +134,8 @@ void add_convert_command(CLI::App& app) {
       .add_option("--model", options->model_directory,
                   "Derive keys as a warm start from this model would")
       ->type_name("DIRECTORY");
+  add_kept_columns_option(command, options->input,
+                          "Also store these columns' text, for --keep-columns or --slice-by");
   command.add_option("--output", options->output_path, "Output file")
       ->type_name("PATH")
       ->required();

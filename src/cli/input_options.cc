@@ -231,6 +231,18 @@ CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options) {
   return data_option;
 }
 
+CLI::Option* add_kept_columns_option(CLI::App& command, data::InputOptions& options,
+                                     const std::string& description) {
+  const auto add_names = [&options](const std::vector<std::string>& texts) {
+    for (const std::string& name : split_names(absl::StrJoin(texts, ","))) {
+      options.kept_columns.push_back(name);
+    }
+  };
+  return command
+      .add_option_function<std::vector<std::string>>("--keep-columns", add_names, description)
+      ->type_name("NAME,...");
+}
+
 void add_unlabeled_option(CLI::App& command, pb::InputSchema& schema) {
   command
       .add_flag_callback(

@@ -15,6 +15,10 @@ const std::map<std::string, pb::InputFormat>& get_input_formats();
 // parsing. Returns the --data option, which is not required by default.
 CLI::Option* add_input_options(CLI::App& command, data::InputOptions& options);
 
+// Adds --keep-columns.
+CLI::Option* add_kept_columns_option(CLI::App& command, data::InputOptions& options,
+                                     const std::string& description);
+
 // Adds --unlabeled to a command that ignores labels, after add_input_options.
 void add_unlabeled_option(CLI::App& command, pb::InputSchema& schema);
 

@@ -53,6 +53,7 @@ int main(int argc, char** argv) {
   spotps::cli::add_cancel_command(app);
   spotps::cli::add_drain_server_command(app);
   spotps::cli::add_predict_command(app);
+  spotps::cli::add_evaluate_command(app);
   spotps::cli::add_export_command(app);
   spotps::cli::add_generate_command(app);
   spotps::cli::add_convert_command(app);

@@ -1,4 +1,5 @@
 #include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
 
 #include <optional>
 
@@ -12,13 +13,15 @@
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/store/model_scorer.h"
+#include "submit/evaluation/validation.h"
 
 namespace spotps::cli {
 namespace {
 
-struct PredictOptions {
+struct ScoringOptions {
   std::string model_directory;
-  data::InputOptions input{.label_type = pb::LABEL_IGNORED};
+  data::InputOptions input;
+  bool is_json = false;
 };
 
 struct ExportOptions {
@@ -40,32 +43,74 @@ std::string make_scratch_path() {
                      base::generate_system_random());
 }
 
-Status score_input(const PredictOptions& options) {
+using ScoreFunction = absl::FunctionRef<Status(const pb::ModelMetadata&, const models::ModelScorer&,
+                                               const pb::Manifest&)>;
+
+Status score_files(const ScoringOptions& options, ScoreFunction score_rows) {
   ASSIGN_OR_RETURN(const models::StoredModel model,
                    models::StoredModel::open(options.model_directory));
-  RETURN_IF_ERROR(models::check_predictive(model.get_metadata()));
+  const pb::ModelMetadata& metadata = model.get_metadata();
+  RETURN_IF_ERROR(models::check_predictive(metadata));
   const std::string scratch_directory = make_scratch_path();
   const absl::Cleanup remove_scratch_directory = [&] {
     static_cast<void>(base::get_posix_file_system().remove_path(scratch_directory));
   };
   const models::ModelScorer scorer(model);
+  const models::Model& kind = models::get_model(metadata.model_settings().kind());
   data::InputOptions input = options.input;
   input.uses_field_indexes = scorer.uses_fields();
-  input.schema.set_has_real_labels(
-      models::get_model(model.get_metadata().model_settings().kind()).has_real_labels());
-  for (const uint64_t index : {0, 1}) {
-    if (!scorer.has_key(index)) input.schema.add_unknown_label_indexes(index);
+  if (input.label_type == pb::LABEL_IGNORED) {
+    input.schema.set_has_real_labels(kind.has_real_labels());
+    for (const uint64_t index : {0, 1}) {
+      if (!scorer.has_key(index)) input.schema.add_unknown_label_indexes(index);
+    }
+  } else {
+    input.label_type = kind.get_label_type();
   }
-  ASSIGN_OR_RETURN(
-      const pb::Manifest manifest,
-      models::make_model_manifest(model.get_metadata().input_schema(), input, scratch_directory));
+  ASSIGN_OR_RETURN(const pb::Manifest manifest,
+                   models::make_model_manifest(metadata.input_schema(), input, scratch_directory));
+  return score_rows(metadata, scorer, manifest);
+}
+
+Status score_input(ScoringOptions options, ScoreFunction score_rows) {
+  data::PipeSpool spool;
+  RETURN_IF_ERROR(spool.replace_pipes(options.input.locations));
+  return exit_if_output_closed(spool.restore_locations(score_files(options, score_rows)));
+}
+
+Status print_predictions(const pb::ModelMetadata& /*metadata*/, const models::ModelScorer& scorer,
+                         const pb::Manifest& manifest) {
   return scorer.write_predictions(manifest, write_standard_output);
 }
 
-Status print_predictions(PredictOptions options) {
-  data::PipeSpool spool;
-  RETURN_IF_ERROR(spool.replace_pipes(options.input.locations));
-  return spool.restore_locations(score_input(options));
+// Takes a result of submit::describe_quality.
+std::string format_quality_table(const protocol::Json& quality) {
+  const std::vector<const char*> names = quality.contains("rmse")
+                                             ? std::vector{"rmse"}
+                                             : std::vector{"log_loss", "auc", "calibration"};
+  std::string text = fmt::format("slice\tlabel\texample_count\t{}\n", fmt::join(names, "\t"));
+  const auto append_lines = [&](std::string_view slice, const protocol::Json& fields) {
+    for (const auto& [label, figures] : fields.at("labels").items()) {
+      text += fmt::format("{}\t{}\t{}", slice, label, figures.at("example_count").dump());
+      for (const char* name : names) {
+        const protocol::Json& figure = figures.at(name);
+        text += fmt::format("\t{:.6f}", figure.is_null() ? NAN : figure.get<double>());
+      }
+      text += '\n';
+    }
+  };
+  append_lines("(all)", quality);
+  for (const auto& [value, fields] : quality.at("slices").items()) append_lines(value, fields);
+  return text;
+}
+
+Status print_quality(bool is_json, const pb::ModelMetadata& metadata,
+                     const models::ModelScorer& scorer, const pb::Manifest& manifest) {
+  ASSIGN_OR_RETURN(const submit::QualityMetrics metrics,
+                   submit::evaluate_stored_model(metadata.model_settings(), scorer, manifest));
+  const protocol::Json quality = metrics.convert_to_json(manifest.schema());
+  return write_standard_output(is_json ? protocol::format_json(quality)
+                                       : format_quality_table(quality));
 }
 
 Status print_rows(const ExportOptions& options) {
@@ -80,14 +125,33 @@ Status print_rows(const ExportOptions& options) {
 }  // namespace
 
 void add_predict_command(CLI::App& app) {
-  const auto options = std::make_shared<PredictOptions>();
+  const auto options = std::make_shared<ScoringOptions>();
+  options->input.label_type = pb::LABEL_IGNORED;
   CLI::App& command =
       *app.add_subcommand("predict", "Print one prediction for each row of the input, in order");
   add_model_option(command, options->model_directory);
   add_input_options(command, options->input)->required();
   add_unlabeled_option(command, options->input.schema);
-  set_command_action(command,
-                     [options] { return exit_if_output_closed(print_predictions(*options)); });
+  add_kept_columns_option(command, options->input, "Print these columns before each prediction");
+  set_command_action(command, [options] { return score_input(*options, print_predictions); });
+}
+
+void add_evaluate_command(CLI::App& app) {
+  const auto options = std::make_shared<ScoringOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "evaluate", "Print a model's log-loss, AUC and calibration on labeled rows");
+  add_model_option(command, options->model_directory);
+  add_input_options(command, options->input)->required();
+  command
+      .add_option_function<std::string>(
+          "--slice-by",
+          [options](const std::string& name) { options->input.kept_columns = {name}; },
+          "Also print the figures for each value of this column")
+      ->type_name("COLUMN");
+  command.add_flag("--json", options->is_json, "Print JSON instead of a table");
+  set_command_action(command, [options] {
+    return score_input(*options, std::bind_front(print_quality, options->is_json));
+  });
 }
 
 void add_export_command(CLI::App& app) {

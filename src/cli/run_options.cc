@@ -52,6 +52,12 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
                       "Held-out files, directories or globs, in the format of --data")
           ->type_name("LOCATION")
           ->group(kGroup);
+  command
+      .add_option("--slice-by", options.slice_column,
+                  "Also report the validation for each value of this column")
+      ->type_name("COLUMN")
+      ->needs(validation)
+      ->group(kGroup);
   submit::QualityLimits& limits = options.quality_limits;
   command
       .add_option("--max-validation-loss", limits.max_validation_loss,

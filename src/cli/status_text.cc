@@ -127,6 +127,11 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
                                              status.totals().example_count())});
   if (status.recent_loss() != 0)
     table.push_back({"Loss", fmt::format("{:.5f}", status.recent_loss())});
+  if (!status.recent_quality().empty() && status.recent_quality(0).has_auc()) {
+    table.push_back({"AUC", fmt::format("{:.4f}, predicted/actual clicks {:.3f}",
+                                        status.recent_quality(0).auc(),
+                                        status.recent_quality(0).calibration())});
+  }
   table.push_back({"Workers", summarize_workers(status)});
   add_excluded_worker_rows(status, table);
   add_bottleneck_rows(status, table);

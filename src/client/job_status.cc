@@ -102,6 +102,9 @@ protocol::Json convert_status_to_json(const pb::JobStatus& status) {
   json["phase"] = get_phase_name(status.phase());
   // Scripts can rely on these objects before the first commit too.
   json["totals"] = protocol::convert_to_json(status.totals());
+  for (const char* name : {"validation_totals", "init_model_totals"}) {
+    if (json.contains(name)) json[name].erase("quality");  // validation_quality has its figures.
+  }
   json["counters"] = protocol::convert_to_json(status.counters());
   if (status.counters().has_worker_usage())
     json["counters"]["worker_usage"].erase("latency_counts");

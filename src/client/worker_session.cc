@@ -180,6 +180,10 @@ void WorkerSession::push(protocol::AttemptId attempt_id, std::vector<base::Buffe
   SPOTPS_CHECK(!attempt.push_callback && slices.size() == spec_.shard_count());
   attempt.push_callback = std::move(callback);
   pb::UnitMetrics commit_metrics;
+  if (!metrics.encoded_quality.empty() &&
+      !commit_metrics.mutable_quality()->ParseFromString(metrics.encoded_quality)) {
+    commit_metrics.clear_quality();
+  }
   commit_metrics.set_example_count(metrics.example_count);
   commit_metrics.set_loss_sum(metrics.loss_sum);
   commit_metrics.set_label_sum(metrics.label_sum);

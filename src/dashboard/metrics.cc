@@ -66,6 +66,27 @@ void add_job_metrics(const pb::JobStatus& status, MetricList& metrics) {
   metrics.add_series("loss", "Recent training loss per example.", status.recent_loss());
 }
 
+void add_quality_metrics(const pb::JobStatus& status, MetricList& metrics) {
+  const auto add_family = [&](const char* name, const char* help, auto has_figure,
+                              auto get_figure) {
+    for (const auto& [rows, labels] : {std::pair("recent", &status.recent_quality()),
+                                       std::pair("progressive", &status.progressive_quality()),
+                                       std::pair("validation", &status.validation_quality())}) {
+      for (int index = 0; index < labels->size(); ++index) {
+        if (!std::invoke(has_figure, labels->at(index))) continue;
+        metrics.add_series(name, help, std::invoke(get_figure, labels->at(index)),
+                           {{"rows", rows}, {"label_index", std::to_string(index)}});
+      }
+    }
+  };
+  using Figures = pb::QualityFigures;
+  add_family("log_loss", "Log-loss of the predictions.", &Figures::has_log_loss,
+             &Figures::log_loss);
+  add_family("auc", "Area under the ROC curve.", &Figures::has_auc, &Figures::auc);
+  add_family("calibration_ratio", "Predicted over actual clicks.", &Figures::has_calibration,
+             &Figures::calibration);
+}
+
 void add_worker_metrics(const pb::JobStatus& status, MetricList& metrics) {
   std::map<std::string, int> counts_by_state = {{"running", 0}, {"idle", 0},     {"slow", 0},
                                                 {"stalled", 0}, {"excluded", 0}, {"draining", 0}};
@@ -164,6 +185,7 @@ std::string format_metrics(const Result<pb::JobStatus>& status) {
   metrics.add_series("coordinator_up", "1 if an active coordinator answers.", status.ok());
   if (status.ok()) {
     add_job_metrics(*status, metrics);
+    add_quality_metrics(*status, metrics);
     add_worker_metrics(*status, metrics);
     add_usage_metrics(*status, metrics);
     add_server_metrics(*status, metrics);

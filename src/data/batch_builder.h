@@ -57,6 +57,9 @@ class BatchBuilder {
     row_offsets_.push_back(key_count_);
   }
 
+  // Follows the finish_row of every row, or of none.
+  void add_kept_text(std::string text) { kept_texts_.push_back(std::move(text)); }
+
   // Removes the features that were added since the last finish_row.
   void discard_row() {
     key_count_ = row_offsets_.back();
@@ -77,7 +80,7 @@ class BatchBuilder {
     if (!values_.empty()) values_.resize(key_count_, 1);
     if (!weights_.empty()) weights_.resize(labels_.size(), 1);
     Status status = callback({labels_, row_offsets_, std::span(keys_).first(key_count_), values_,
-                              bad_row_count, weights_, fields_});
+                              bad_row_count, weights_, fields_, kept_texts_});
     clear();
     return status;
   }
@@ -88,6 +91,7 @@ class BatchBuilder {
     values_.clear();
     weights_.clear();
     fields_.clear();
+    kept_texts_.clear();
     key_count_ = 0;
   }
 
@@ -99,6 +103,7 @@ class BatchBuilder {
   std::vector<float> values_;   // Ends at the last value other than 1.
   std::vector<float> weights_;  // Ends at the last weight other than 1.
   std::vector<uint32_t> fields_;
+  std::vector<std::string> kept_texts_;
   size_t key_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 
 #include "base/errors.h"
 
@@ -26,6 +27,8 @@ struct ExampleBatch {
   // Each feature's field index, from 0: its column among the feature columns. Parallel to keys if
   // ReaderOptions::includes_fields is set and the file stores fields, else empty.
   std::span<const uint32_t> fields = {};
+  // Parallel to labels if the schema has kept_columns, else empty. See kept_cells.h.
+  std::span<const std::string> kept_texts = {};
 
   size_t get_row_count() const { return labels.size(); }
   float get_weight(size_t row_index) const { return weights.empty() ? 1 : weights[row_index]; }

@@ -1,5 +1,6 @@
 #include "data/file_inspection.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -11,6 +12,7 @@
 #include "data/features/column_resolution.h"
 #include "data/features/converted_types.h"
 #include "data/features/format_rules.h"
+#include "data/features/kept_cells.h"
 #include "data/features/schema_compatibility.h"
 #include "data/file_header.h"
 #include "data/file_reader.h"
@@ -21,6 +23,7 @@
 #include "data/text/chunk_stream.h"
 #include "data/text/compressed_reader.h"
 #include "data/text/text_samples.h"
+#include "data/text/tokens.h"
 #include "object_store/name_order.h"
 
 namespace spotps::data {
@@ -476,6 +479,29 @@ pb::InputSchema add_detected_separator(const std::vector<Candidate>& candidates,
   return schema;
 }
 
+Status apply_kept_columns(const std::vector<Candidate>& candidates, InputOptions& options) {
+  options.schema.mutable_kept_columns()->Assign(options.kept_columns.begin(),
+                                                options.kept_columns.end());
+  if (options.kept_columns.empty()) return {};
+  for (const Candidate& candidate : candidates) {
+    const pb::InputFile& file = candidate.result.file;
+    if (file.is_uninspected() || candidate.header.is_empty) continue;
+    Status status;
+    if (file.format() != pb::FORMAT_BINARY) {
+      status = find_kept_columns(options.schema, candidate.header.layout).status();
+    } else if (!std::ranges::equal(candidate.binary_schema.kept_columns(), options.kept_columns,
+                                   equals_ignoring_case)) {
+      status =
+          make_error(ErrorCode::kInvalidArgument, "it was not converted with --keep-columns {}",
+                     fmt::join(options.kept_columns, ","));
+    }
+    if (status.ok()) continue;
+    return make_error(status.code(), "{}: {}", object_store::redact_location(file.location()),
+                      status.message());
+  }
+  return {};
+}
+
 // Resolves options.schema.
 Result<std::vector<Candidate>> resolve_candidates(InputOptions& options) {
   const pb::InputSchema given_schema = options.schema;
@@ -486,6 +512,7 @@ Result<std::vector<Candidate>> resolve_candidates(InputOptions& options) {
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
   RETURN_IF_ERROR(resolve_schema(candidates, options));
+  RETURN_IF_ERROR(apply_kept_columns(candidates, options));
   if (options.report_schema && options.is_read_by_workers && !options.model_schema &&
       !options.schema.is_declared()) {
     options.report_schema(add_detected_separator(candidates, options.schema));

@@ -3,6 +3,7 @@
 #include "data/binary/binary_reader.h"
 #include "data/features/column_names.h"
 #include "data/features/column_resolution.h"
+#include "data/features/kept_cells.h"
 #include "data/file_header.h"
 #include "data/input_files.h"
 #include "data/input_segments.h"
@@ -29,6 +30,7 @@ class EmptyFileReader final : public FileReader {
 Status check_columns(const pb::Manifest& manifest, const TextHeader& header) {
   const pb::InputSchema& schema = manifest.schema();
   if (header.is_empty || schema.format() == pb::FORMAT_LIBSVM) return {};
+  RETURN_IF_ERROR(find_kept_columns(schema, header.layout).status());
   if (!schema.weight_column().empty() &&
       !NameSet(header.layout.column_names()).contains(schema.weight_column())) {
     return make_error(ErrorCode::kInvalidArgument, "{}: the weight column {} is missing",

@@ -132,6 +132,11 @@ Status check_local_file(const pb::InputFile& file) {
 
 Result<std::unique_ptr<object_store::ByteSource>> open_input_file(
     const pb::InputFile& file, object_store::ReadBuffer* buffer) {
+  if (file.has_copy()) {
+    auto source = open_input_file(file.copy(), buffer);
+    char first_byte = 0;
+    if (source.ok() && (*source)->read_at(0, {&first_byte, 1}).ok()) return source;
+  }
   if (buffer != nullptr) return buffer->open_source(make_file_info(file));
   return object_store::ReadBuffer::get_shared_buffer()->open_source(make_file_info(file));
 }

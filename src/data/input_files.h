@@ -31,7 +31,8 @@ Result<uint64_t> hash_local_files(const std::vector<pb::InputFile>& files,
 // Returns kFailedPrecondition if any byte of the local file has changed.
 Status check_local_file(const pb::InputFile& file);
 
-// Opens the version of the file that the manifest records. A null buffer selects the shared one.
+// Opens the version of the file that the manifest records, or its copy if that is readable. A null
+// buffer selects the shared one.
 Result<std::unique_ptr<object_store::ByteSource>> open_input_file(
     const pb::InputFile& file, object_store::ReadBuffer* buffer = nullptr);
 

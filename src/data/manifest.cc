@@ -215,6 +215,10 @@ Status add_synthetic_spec(const InputOptions& options, pb::Manifest& manifest) {
                       "--cross, --weight-column and --negative-sampling-rate do not apply to {}",
                       location);
   }
+  if (!options.kept_columns.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has no column \"{}\"", location,
+                      options.kept_columns.front());
+  }
   ASSIGN_OR_RETURN(*manifest.mutable_synthetic(),
                    parse_synthetic_spec(location.substr(kSyntheticPrefix.size())));
   if (manifest.synthetic().ratings() && manifest.label_type() == pb::LABEL_BINARY) {

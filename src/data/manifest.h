@@ -39,6 +39,7 @@ struct InputOptions {
   ListingFilter listing_filter = nullptr;
   // Otherwise the first binary file's inferred types apply, as in releases before 0.4.0.
   bool merges_binary_types = true;
+  std::vector<std::string> kept_columns = {};  // As in InputSchema.
   // If not null, it receives the schema that a job without a model and without --schema infers.
   std::function<void(const pb::InputSchema&)> report_schema = nullptr;
 };

@@ -17,16 +17,18 @@ class StoredBatch {
         values_(batch.values.begin(), batch.values.end()),
         bad_row_count_(batch.bad_row_count),
         weights_(batch.weights.begin(), batch.weights.end()),
-        fields_(batch.fields.begin(), batch.fields.end()) {}
+        fields_(batch.fields.begin(), batch.fields.end()),
+        kept_texts_(batch.kept_texts.begin(), batch.kept_texts.end()) {}
 
   ExampleBatch get_batch() const {
-    return {labels_, row_offsets_, keys_, values_, bad_row_count_, weights_, fields_};
+    return {labels_, row_offsets_, keys_, values_, bad_row_count_, weights_, fields_, kept_texts_};
   }
 
   size_t get_byte_count() const {
     const size_t word_count =
         labels_.size() + row_offsets_.size() + values_.size() + weights_.size() + fields_.size();
-    return sizeof(*this) + keys_.size() * sizeof(uint64_t) + word_count * sizeof(uint32_t);
+    return sizeof(*this) + keys_.size() * sizeof(uint64_t) + word_count * sizeof(uint32_t) +
+           kept_texts_.size() * sizeof(std::string);
   }
 
   // Returns the rows [begin, end), where the bad rows follow the others. The result refers to
@@ -45,7 +47,8 @@ class StoredBatch {
             get_slice(values_, first_key, row_offsets.back()),
             static_cast<uint32_t>(end - begin - row_count),
             get_slice(weights_, first_row, row_count),
-            get_slice(fields_, first_key, row_offsets.back())};
+            get_slice(fields_, first_key, row_offsets.back()),
+            get_slice(kept_texts_, first_row, row_count)};
   }
 
  private:
@@ -62,6 +65,7 @@ class StoredBatch {
   uint32_t bad_row_count_;
   std::vector<float> weights_;
   std::vector<uint32_t> fields_;
+  std::vector<std::string> kept_texts_;
 };
 
 }  // namespace spotps::data

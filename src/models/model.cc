@@ -13,6 +13,7 @@
 #include "models/training/integer_trainer.h"
 #include "models/training/weight_trainer.h"
 #include "models/unit_reader.h"
+#include "protocol/quality.h"
 
 namespace spotps::models {
 namespace {
@@ -94,9 +95,7 @@ class ClickModel : public PredictiveModel {
     return std::log(prediction / (1 - prediction));
   }
   double compute_loss(double prediction, double label) const override {
-    constexpr double kMinProbability = 1e-7;  // About the resolution of a float32 near 1.
-    const double probability = std::clamp(prediction, kMinProbability, 1 - kMinProbability);
-    return -label * std::log(probability) - (1 - label) * std::log1p(-probability);
+    return protocol::compute_log_loss(prediction, label);
   }
 };
 

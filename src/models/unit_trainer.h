@@ -26,4 +26,8 @@ class UnitTrainer {
   virtual Result<UnitMetrics> update_unit(Unit& unit, const WorkerCores& cores) = 0;
 };
 
+// Adds the scores of binary labels to the job's progressive quality. weights may be empty.
+void report_logits(Unit& unit, std::span<const float> logits, std::span<const float> labels,
+                   std::span<const float> weights);
+
 }  // namespace spotps::models

@@ -23,12 +23,17 @@ std::vector<UnitInput> list_inputs(const JobInfo& job, const pb::Workload& workl
   std::vector<UnitInput> inputs;
   inputs.emplace_back(workload.manifest(), workload.layout(), 0, options);
   if (job.validation_clock_count == 0) return inputs;
+  pb::JobSpec spec;
+  SPOTPS_CHECK(spec.ParseFromString(job.serialized_spec));
+  const int pass_count = spec.validates_init_model() ? 2 : 1;
   pb::UnitLayout layout;
   layout.set_epoch_count(1);
-  layout.add_section_unit_counts(job.validation_clock_count * job.partition_count);
+  layout.add_section_unit_counts(job.validation_clock_count / pass_count * job.partition_count);
   layout.add_section_lengths(workload.validation_manifest().position_count());
-  const uint64_t first_unit = inputs.back().get_units().end;
-  inputs.emplace_back(workload.validation_manifest(), layout, first_unit, options);
+  for (int pass = 0; pass < pass_count; ++pass) {
+    const uint64_t first_unit = inputs.back().get_units().end;
+    inputs.emplace_back(workload.validation_manifest(), layout, first_unit, options);
+  }
   return inputs;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/loss_trend.h"
+#include "protocol/quality.h"
 #include "protocol/shard_map.h"
 #include "protocol/spec_version.h"
 #include "protocol/training_clocks.h"
@@ -301,8 +302,20 @@ void JobState::commit_unit(const pb::UnitCommitted& commit) {
   if (commit.clock() == kLoadClock) return;
   fields_.set_committed_unit_count(get_committed_unit_count() + unit_count);
   if (commit.clock() >= get_training_clock_count(get_spec())) {
-    add_weighted_metrics(commit.metrics(), *fields_.mutable_validation_totals());
-    return add_metrics(commit.metrics(), *fields_.mutable_validation_totals());
+    pb::UnitMetrics& totals = commit.clock() < get_first_init_model_clock(get_spec())
+                                  ? *fields_.mutable_validation_totals()
+                                  : *fields_.mutable_init_model_totals();
+    add_weighted_metrics(commit.metrics(), totals);
+    if (commit.metrics().has_quality())
+      add_logged_quality(commit.metrics().quality(), *totals.mutable_quality());
+    return add_metrics(commit.metrics(), totals);
+  }
+  if (commit.metrics().has_quality()) {
+    const double job_unit_count =
+        static_cast<double>(get_spec().clock_count()) * get_spec().partition_count();
+    update_progressive_quality(commit.metrics().quality(),
+                               static_cast<double>(get_committed_unit_count()) / job_unit_count,
+                               *fields_.mutable_progressive_quality());
   }
   add_metrics(commit.metrics(), *fields_.mutable_totals());
   if (commit.metrics().bad_row_count() > 0) {

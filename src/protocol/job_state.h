@@ -58,6 +58,10 @@ class JobState {
   const pb::ShardMap& get_shard_map() const { return fields_.shard_map(); }
   const pb::UnitMetrics& get_totals() const { return fields_.totals(); }
   const pb::UnitMetrics& get_validation_totals() const { return fields_.validation_totals(); }
+  const pb::UnitMetrics& get_init_model_totals() const { return fields_.init_model_totals(); }
+  const pb::ProgressiveQuality& get_progressive_quality() const {
+    return fields_.progressive_quality();
+  }
   const pb::LossTrend& get_loss_trend() const { return fields_.loss_trend(); }
   bool is_publishing() const { return fields_.is_publishing(); }
   const pb::JobCounters& get_counters() const { return fields_.counters(); }

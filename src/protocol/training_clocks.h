@@ -10,6 +10,11 @@ inline Clock get_training_clock_count(const pb::JobSpec& spec) {
   return spec.clock_count() - spec.validation_clock_count();
 }
 
+// Returns the first clock that scores --init-model, or clock_count if none does.
+inline Clock get_first_init_model_clock(const pb::JobSpec& spec) {
+  return spec.clock_count() - (spec.validates_init_model() ? spec.validation_clock_count() / 2 : 0);
+}
+
 // Returns the epoch, modulo 256, in which the updates of clock count towards admission.
 inline uint8_t get_admission_epoch(const pb::JobSpec& spec, Clock clock) {
   const int64_t epoch_clock_count = spec.admission_epoch_clock_count();

@@ -39,6 +39,7 @@ struct RunOptions {
   QualityLimits quality_limits;
   // Files, directories or globs in the format of the training data.
   std::vector<std::string> validation_paths;
+  std::string slice_column;  // Of validation_paths. May be empty.
   // --init-model sets one of these two. See init_model.h.
   std::string init_model_directory;
   std::string init_model_pattern;

@@ -32,6 +32,13 @@ struct EncodedAccess {
   static Status renew_rows(Unit& unit, TableId table, std::span<const uint64_t> keys,
                            std::span<const float> counts);
 
+  // Whether a training unit should report its predictions. See protocol::is_quality_sampled.
+  static bool is_quality_sampled(const Unit& unit);
+
+  // Reports the predictions of binary labels. weights may be empty.
+  static void set_predictions(Unit& unit, std::span<const float> probabilities,
+                              std::span<const float> labels, std::span<const float> weights);
+
   // See WorkerSession::require_observed_commits.
   static void require_observed_commits(const Unit& unit);
 };

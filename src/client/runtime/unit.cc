@@ -5,6 +5,7 @@
 
 #include "client/runtime/encoded_access.h"
 #include "client/runtime/unit_state.h"
+#include "protocol/quality.h"
 
 namespace spotps {
 namespace {
@@ -32,6 +33,14 @@ Status wait_for_pull(client::WorkerRuntime& runtime, protocol::AttemptId attempt
 template <typename Value>
 Status wait_for_values(const client::PullState& state, std::span<Value> values) {
   RETURN_IF_ERROR(wait_for_pull(*state.runtime, state.attempt_id, *state.completion));
+  if (state.local_values) {
+    if (state.local_values->size() != values.size_bytes()) {
+      return make_error(ErrorCode::kInvalidArgument, "values has {} bytes; expected {}",
+                        values.size_bytes(), state.local_values->size());
+    }
+    std::ranges::copy(*state.local_values, std::as_writable_bytes(values).begin());
+    return {};
+  }
   return state.plan.decode_values(*state.completion->get_value(), values, state.first_read_index,
                                   state.parallelism);
 }
@@ -102,6 +111,25 @@ Status client::EncodedAccess::renew_rows(Unit& unit, TableId table, std::span<co
                         : add_counts(counts);
 }
 
+bool client::EncodedAccess::is_quality_sampled(const Unit& unit) {
+  const JobInfo& job = unit.state_->runtime->get_layout().info;
+  return protocol::is_quality_sampled(unit.get_clock() * job.partition_count + unit.get_partition(),
+                                      job.clock_count * job.partition_count);
+}
+
+void client::EncodedAccess::set_predictions(Unit& unit, std::span<const float> probabilities,
+                                            std::span<const float> labels,
+                                            std::span<const float> weights) {
+  protocol::QualityAccumulator quality(protocol::kLoggedResolution);
+  const std::span<const std::string> slices = unit.state_->slice_values;
+  for (size_t row = 0; row < labels.size(); ++row) {
+    const protocol::ScoredLabel scored = protocol::score_binary_label(
+        probabilities[row], labels[row], weights.empty() ? 1 : weights[row]);
+    quality.add_row({&scored, 1}, slices.empty() ? nullptr : &slices[row]);
+  }
+  unit.state_->encoded_quality = quality.make_message().SerializeAsString();
+}
+
 void client::EncodedAccess::require_observed_commits(const Unit& unit) {
   unit.state_->runtime->require_observed_commits();
 }
@@ -150,6 +178,11 @@ bool Unit::is_validation() const {
   const JobInfo& job = state_->runtime->get_layout().info;
   return get_clock() >= job.clock_count - job.validation_clock_count;
 }
+bool Unit::reads_init_model() const {
+  const JobInfo& job = state_->runtime->get_layout().info;
+  return state_->runtime->get_init_model() != nullptr &&
+         get_clock() >= job.clock_count - job.validation_clock_count / 2;
+}
 bool Unit::is_revoked() const { return state_->attempt->is_revoked; }
 bool Unit::has_ended() const { return state_->has_ended; }
 
@@ -173,6 +206,8 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
   std::vector<PendingPull> pulls;
   std::vector<client::ShardRead> reads;
   size_t request_bytes = 0;
+  const bool has_local_values =
+      reads_init_model() && state_->runtime->get_init_model()->is_readable();
   for (const auto& [table, keys, bit_count] : requests) {
     const auto operation = is_validation()  ? protocol::Operation::kReadExported
                            : bit_count != 0 ? protocol::Operation::kReadQuantized
@@ -181,9 +216,13 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
                      client::PullPlan::create(layout, table, keys, operation, bit_count));
     request_bytes += keys.size() * (sizeof(uint64_t) + layout.rows[table].pull_bytes);
     const size_t first_read_index = reads.size();
-    std::ranges::move(plan.encode_reads(), std::back_inserter(reads));
+    if (!has_local_values) std::ranges::move(plan.encode_reads(), std::back_inserter(reads));
     pulls.push_back(PendingPull(std::make_shared<client::PullState>(client::PullState{
         state_->runtime, std::move(plan), nullptr, first_read_index, get_attempt_id()})));
+    if (has_local_values) {
+      pulls.back().state_->local_values =
+          state_->runtime->get_init_model()->read_values(table, keys);
+    }
   }
   if (request_bytes > kMaxRequestBytes) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -287,6 +326,33 @@ Status Unit::set_loss(double loss_sum) {
                       .has_loss = true});
 }
 
+Status Unit::set_predictions(std::span<const float> probabilities) {
+  RETURN_IF_ERROR(check_open(*state_));
+  if (!state_->examples) {
+    return {ErrorCode::kFailedPrecondition, "set_predictions requires the unit's examples"};
+  }
+  const Examples& examples = *state_->examples;
+  if (probabilities.size() != examples.get_row_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "there are {} probabilities; expected {}",
+                      probabilities.size(), examples.get_row_count());
+  }
+  double loss_sum = 0;
+  for (size_t row = 0; row < probabilities.size(); ++row) {
+    const float probability = probabilities[row];
+    const float label = examples.labels[row];
+    if (!(probability >= 0 && probability <= 1) || label < 0 || label > 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "row {} has the probability {} and the label {}; expected values in [0, 1]",
+                        row, probability, label);
+    }
+    loss_sum += examples.weights[row] * protocol::compute_log_loss(probability, label);
+  }
+  if (is_validation() || client::EncodedAccess::is_quality_sampled(*this)) {
+    client::EncodedAccess::set_predictions(*this, probabilities, examples.labels, examples.weights);
+  }
+  return state_->metrics.has_loss == false ? set_loss(loss_sum) : Status();
+}
+
 Result<PushOutcome> Unit::push() {
   ASSIGN_OR_RETURN(const PendingPush push, start_push());
   return push.wait();
@@ -304,6 +370,11 @@ Result<PendingPush> Unit::start_push() {
   }
   state_->has_ended = true;
   state_->metrics.bad_row_count += state_->skipped_row_count;
+  state_->metrics.encoded_quality = std::move(state_->encoded_quality);
+  // The servers have answered its pulls, with the new model.
+  if (reads_init_model() && !state_->runtime->get_init_model()->is_readable()) {
+    state_->metrics = {.has_loss = false};
+  }
   return PendingPush(std::make_shared<client::PushState>(client::PushState{
       state_->runtime,
       state_->runtime->start_push(get_attempt_id(), *std::move(slices), state_->metrics)}));

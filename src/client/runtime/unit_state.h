@@ -18,6 +18,7 @@ struct PullState {
   size_t first_read_index = 0;  // Several pulls may share a completion.
   protocol::AttemptId attempt_id = 0;
   base::Parallelism parallelism = {};
+  std::optional<std::vector<std::byte>> local_values = {};  // If set, no server is asked.
 };
 
 struct PushState {
@@ -51,8 +52,10 @@ struct UnitState {
   UpdateBatch updates;
   UnitMetrics metrics = {.has_loss = false};
   bool has_ended = false;
-  std::shared_ptr<const Examples> examples;  // Set by Unit::read_examples.
-  uint64_t skipped_row_count = 0;            // The malformed rows among the unit's input.
+  std::shared_ptr<const Examples> examples;   // Set by Unit::read_examples.
+  uint64_t skipped_row_count = 0;             // The malformed rows among the unit's input.
+  std::span<const std::string> slice_values;  // For each of examples, or empty.
+  std::string encoded_quality;
   std::map<TableId, OccurrenceCounter> occurrence_counters;
 };
 

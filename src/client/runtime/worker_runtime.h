@@ -43,6 +43,18 @@ void leak_object(std::shared_ptr<T> pointer) {
 using PullCompletion = Completion<Result<PulledValues>>;
 using PushCompletion = Completion<Result<PushOutcome>>;
 
+// The rows of a job's --init-model. Thread-safe.
+class InitModelRows {
+ public:
+  virtual ~InitModelRows() = default;
+
+  // The first call loads the model.
+  virtual bool is_readable() = 0;
+
+  // Returns the values of keys, with zeros for an absent row. Requires is_readable().
+  virtual std::vector<std::byte> read_values(TableId table, std::span<const uint64_t> keys) = 0;
+};
+
 // Runs a WorkerSession on a network thread, and gives other threads blocking access to it. The
 // thread runs until the destructor, so every call is answered even after the session has ended.
 //
@@ -64,6 +76,9 @@ class WorkerRuntime {
   const JobLayout& get_layout() const { return *layout_; }
   // Replaces JobInfo::workload. Call it before any other thread reads that field.
   void set_workload(std::string workload) { layout_->info.workload = std::move(workload); }
+  // Null unless the job validates --init-model. Set it before any other thread reads it.
+  InitModelRows* get_init_model() const { return init_model_.get(); }
+  void set_init_model(std::unique_ptr<InitModelRows> rows) { init_model_ = std::move(rows); }
   // Is stopped when the worker drains or its session ends.
   std::stop_token get_drain_token() const { return drain_source_.get_token(); }
   const InterruptCheck& get_interrupt_check() const { return options_.check_interrupt; }
@@ -127,6 +142,7 @@ class WorkerRuntime {
 
   const pid_t process_id_ = getpid();
   WorkerOptions options_;
+  std::unique_ptr<InitModelRows> init_model_;
   net::EventLoop loop_;
   std::unique_ptr<net::Transport> transport_;
   std::vector<clockid_t> transport_cpu_clocks_;  // Empty if it has no threads of its own.

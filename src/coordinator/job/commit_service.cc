@@ -8,6 +8,7 @@ namespace spotps::coordinator {
 namespace {
 
 constexpr size_t kMaxRecentRejectionCount = 4096;
+constexpr size_t kMaxQualityBytes = 256 << 10;  // Above what the client library sends.
 
 // Returns (n - n_read) / n, where n is the progress with this unit included.
 float compute_staleness_fraction(const protocol::JobState& state,
@@ -73,6 +74,8 @@ void CommitService::append_commit(const pb::CommitRequest& request, const Lease&
   commit.set_staleness_fraction(compute_staleness_fraction(state, request));
   *commit.mutable_metrics() = request.metrics();
   commit.mutable_metrics()->DiscardUnknownFields();  // Bounds the record's size.
+  if (commit.metrics().quality().ByteSizeLong() > kMaxQualityBytes)
+    commit.mutable_metrics()->clear_quality();
   log_.append(std::move(record));
   if (const Status error = check_bad_row_count(state); !error.ok()) log_.pause_job(error.message());
 }

@@ -2,6 +2,7 @@
 
 #include "coordinator/job/job_phase.h"
 #include "protocol/loss_trend.h"
+#include "protocol/quality.h"
 #include "protocol/shard_map.h"
 #include "protocol/spec_version.h"
 
@@ -32,6 +33,22 @@ void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
   }
 }
 
+void add_quality(const protocol::JobState& state, pb::JobStatus& status) {
+  const pb::ProgressiveQuality& progressive = state.get_progressive_quality();
+  protocol::append_figures({&progressive.total()}, *status.mutable_progressive_quality());
+  protocol::append_figures({&progressive.previous_period(), &progressive.current_period()},
+                           *status.mutable_recent_quality());
+  if (state.get_spec().validation_clock_count() == 0) return;
+  protocol::append_figures({&state.get_validation_totals().quality()},
+                           *status.mutable_validation_quality());
+  *status.mutable_validation_totals() = state.get_validation_totals();
+  if (state.get_phase() != pb::PHASE_SEALED) {
+    status.mutable_validation_totals()->clear_quality();
+  } else if (state.get_spec().validates_init_model()) {
+    *status.mutable_init_model_totals() = state.get_init_model_totals();
+  }
+}
+
 }  // namespace
 
 pb::JobStatus make_job_status(const protocol::JobState& state) {
@@ -50,9 +67,7 @@ pb::JobStatus make_job_status(const protocol::JobState& state) {
   status.set_committed_unit_count(state.get_committed_unit_count());
   *status.mutable_totals() = state.get_totals();
   status.mutable_totals()->set_bad_row_count(count_distinct_bad_rows(state));
-  if (spec.validation_clock_count() > 0) {
-    *status.mutable_validation_totals() = state.get_validation_totals();
-  }
+  add_quality(state, status);
   status.set_initial_loss(protocol::get_initial_loss(state.get_loss_trend()));
   status.set_smoothed_loss(protocol::get_recent_loss(state.get_loss_trend()));
   *status.mutable_counters() = state.get_counters();

@@ -133,11 +133,15 @@ function renderFigures(status) {
     formatCount(isFinal ? count / (counters.training_seconds || 1) : recentRate),
     `${formatCount(count)} ${name.toLowerCase()} ${isFinal ? `in ${formatSeconds(counters.training_seconds)}` : "so far"}`];
   const loss = isFinal ? totals.loss_sum / totals.example_count : status.recent_loss;
+  const quality = (isFinal ? status.progressive_quality : status.recent_quality)[0];
+  const lossDetail = quality?.auc ?
+      `AUC ${quality.auc.toFixed(4)} · calibration ${quality.calibration.toFixed(3)}` :
+      isFinal ? "of the whole job" : "of recent units";
   const figures = [
     totals.example_count > 0 ?
         createRateFigure("Examples", status.examples_per_second, totals.example_count) :
         createRateFigure("Units", status.units_per_second, status.committed_unit_count),
-    ["Training loss", loss ? formatLoss(loss) : "–", isFinal ? "of the whole job" : "of recent units"],
+    ["Training loss", loss ? formatLoss(loss) : "–", lossDetail],
     ["Workers", formatInteger(status.worker_count),
       status.useful_worker_count ? `the job can use ${formatInteger(status.useful_worker_count)}` :
         `${formatInteger(status.partition_count)} partitions`],

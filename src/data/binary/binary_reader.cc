@@ -109,7 +109,8 @@ class BinaryReader final : public FileReader {
   BinaryReader(OpenFile file, pb::BinaryFooter footer)
       : file_(std::move(file)),
         footer_(std::move(footer)),
-        decoder_(std::max(footer_.version(), 1U), file_.options) {
+        decoder_(std::max(footer_.version(), 1U), file_.options,
+                 !file_.manifest.schema().kept_columns().empty()) {
     if (file_.options.includes_fields)
       field_indexes_ = map_stored_fields(footer_.schema(), file_.manifest.schema());
   }

@@ -40,8 +40,12 @@ void BlockEncoder::add_batch(const ExampleBatch& batch) {
       fields_.insert(fields_.end(), batch.fields.begin() + begin, batch.fields.begin() + end);
     }
     builder_.finish_row(batch.labels[row], batch.get_weight(row));
+    if (!batch.kept_texts.empty()) {
+      builder_.add_kept_text(batch.kept_texts[row]);
+      text_size_ += batch.kept_texts[row].size();
+    }
     if (builder_.get_row_count() == kMaxBlockRowCount ||
-        builder_.get_key_count() >= kTargetBlockKeyCount) {
+        builder_.get_key_count() + text_size_ / sizeof(uint64_t) >= kTargetBlockKeyCount) {
       finish_block(0);
     }
   }
@@ -95,6 +99,12 @@ void BlockEncoder::encode_block(const ExampleBatch& batch) {
   array_encoder_.append_array<float>(batch.weights, payload);
   array_encoder_.append_array<uint32_t>(fields_, payload);
   fields_.clear();
+  text_size_ = 0;
+  if (!batch.kept_texts.empty()) {
+    std::ranges::transform(batch.kept_texts, row_lengths.begin(), &std::string::size);
+    array_encoder_.append_array<uint32_t>(row_lengths, payload);
+    for (const std::string& text : batch.kept_texts) payload += text;
+  }
   blocks_.push_back({header.row_count + header.bad_row_count, make_record(std::move(payload))});
 }
 
@@ -119,14 +129,31 @@ bool BlockDecoder::take_header(std::string_view& payload) {
   return true;
 }
 
-// The fields are last, so that they are decompressed only on request.
+// The fields and texts are last, so that they are decompressed only on request.
 bool BlockDecoder::take_weights_and_fields(std::string_view payload) {
   const auto is_weight = [](float weight) { return weight >= 0 && weight <= kMaxFeatureValue; };
   return (header_.weight_count == 0 || header_.weight_count == header_.row_count) &&
          (header_.field_count == 0 || header_.field_count == header_.key_count) &&
          array_decoder_.take_array(payload, header_.weight_count, weights_) &&
          std::ranges::all_of(weights_, is_weight) &&
-         (!includes_fields_ || array_decoder_.take_array(payload, header_.field_count, fields_));
+         (!(includes_fields_ || includes_kept_texts_) ||
+          array_decoder_.take_array(payload, header_.field_count, fields_)) &&
+         (!includes_kept_texts_ || take_kept_texts(payload));
+}
+
+bool BlockDecoder::take_kept_texts(std::string_view payload) {
+  if (!includes_fields_) fields_.clear();
+  kept_texts_.clear();
+  std::vector<uint32_t> lengths;
+  if (header_.row_count > 0 && !array_decoder_.take_array(payload, header_.row_count, lengths)) {
+    return false;
+  }
+  for (const uint32_t length : lengths) {
+    if (length > payload.size()) return false;
+    kept_texts_.emplace_back(payload.substr(0, length));
+    payload.remove_prefix(length);
+  }
+  return payload.empty();
 }
 
 ExampleBatch BlockDecoder::get_rows(uint32_t begin, uint32_t end) {
@@ -140,7 +167,8 @@ ExampleBatch BlockDecoder::get_rows(uint32_t begin, uint32_t end) {
           get_optional_range(values_, first_key, key_count),
           0,
           get_optional_range(weights_, begin, end - begin),
-          get_optional_range(fields_, first_key, key_count)};
+          get_optional_range(fields_, first_key, key_count),
+          get_optional_range(kept_texts_, begin, end - begin)};
 }
 
 bool BlockDecoder::convert_lengths_to_offsets() {

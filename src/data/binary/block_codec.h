@@ -11,9 +11,11 @@
 #include "data/binary/binary_format.h"
 
 // block = BlockHeader, labels, row lengths, dictionary, codes, values, weights, fields
+//         [, lengths of the kept texts, their bytes]
 //
-// Each is an array of array_codec.h. The dictionary has the block's distinct keys in order of first
-// occurrence. A feature's code is 0 for the next unused dictionary entry, else 1 + its index.
+// Each but the last is an array of array_codec.h. The dictionary has the block's distinct keys in
+// order of first occurrence. A feature's code is 0 for the next unused dictionary entry, else 1 +
+// its index.
 namespace spotps::data {
 
 struct BlockHeader {
@@ -49,6 +51,7 @@ class BlockEncoder {
   bool keeps_bad_rows_;
   BatchBuilder builder_;
   std::vector<uint32_t> fields_;
+  size_t text_size_ = 0;  // Of the kept texts in builder_.
   std::vector<EncodedBlock> blocks_;
   base::ArrayEncoder array_encoder_;
   absl::flat_hash_map<uint64_t, uint32_t> codes_by_key_;
@@ -56,8 +59,11 @@ class BlockEncoder {
 
 class BlockDecoder {
  public:
-  explicit BlockDecoder(uint32_t version = kBinaryVersion, ReaderOptions options = {})
-      : version_(version), includes_fields_(options.includes_fields) {}
+  explicit BlockDecoder(uint32_t version = kBinaryVersion, ReaderOptions options = {},
+                        bool includes_kept_texts = false)
+      : version_(version),
+        includes_fields_(options.includes_fields),
+        includes_kept_texts_(includes_kept_texts) {}
 
   // Returns false if payload is malformed.
   bool decode_block(std::string_view payload);
@@ -70,11 +76,13 @@ class BlockDecoder {
  private:
   bool take_header(std::string_view& payload);
   bool take_weights_and_fields(std::string_view payload);
+  bool take_kept_texts(std::string_view payload);
   bool convert_lengths_to_offsets();
   bool resolve_codes();
 
   uint32_t version_;
   bool includes_fields_;
+  bool includes_kept_texts_;
   BlockHeader header_{};
   base::ArrayDecoder array_decoder_;
   std::vector<float> labels_;
@@ -85,6 +93,7 @@ class BlockDecoder {
   std::vector<float> values_;
   std::vector<float> weights_;
   std::vector<uint32_t> fields_;
+  std::vector<std::string> kept_texts_;
   std::vector<uint32_t> batch_offsets_;
 };
 

@@ -1,5 +1,6 @@
 #include "data/parquet/parquet_reader.h"
 
+#include "data/features/kept_cells.h"
 #include "data/parquet/column_features.h"
 #include "data/parquet/hive_partitions.h"
 #include "data/parquet/parquet_table.h"
@@ -46,6 +47,18 @@ class ParquetReader final : public FileReader {
       has_lists_ |= stored.is_list || column.is_list;
       indexes.push_back(index);
       columns_.emplace_back(encoder_, index, stored, duration_units[index]);
+    }
+    ASSIGN_OR_RETURN(kept_indexes_, find_kept_columns(file_.manifest.schema(), file_.layout));
+    for (const size_t index : kept_indexes_) {
+      if (index >= stored_columns.size()) continue;
+      const ParquetColumn& stored = stored_columns[index];
+      if (stored.is_list || !stored.unsupported_type.empty()) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "{}: column {} is a {}; expected one value in each row",
+                          file_.get_redacted_location(), quote_text(stored.name),
+                          stored.is_list ? "list" : stored.unsupported_type);
+      }
+      indexes.push_back(index);
     }
     table_->select_columns(std::move(indexes));
     return {};
@@ -142,6 +155,27 @@ class ParquetReader final : public FileReader {
     for (size_t index = columns_.size(); index-- > 0;) {
       single_key_ends_[index] = single_keys_[index] ? single_key_ends_[index + 1] : index;
     }
+    return kept_indexes_.empty() ? Status() : decode_kept_texts(row_count);
+  }
+
+  Status decode_kept_texts(size_t row_count) {
+    kept_texts_.assign(row_count, "");
+    size_t cursor_index = columns_.size();
+    const uint32_t version = encoder_.get_reading_version();
+    for (const size_t index : kept_indexes_) {
+      if (index < table_->get_columns().size()) {
+        ColumnCursor& cursor = table_->get_cursors()[cursor_index++];
+        RETURN_IF_ERROR(cursor.read_rows(row_count, [&](size_t row, size_t value_index) {
+          append_kept_cell(cursor.get_chunk().get_value(value_index, version), kept_texts_[row]);
+        }));
+      } else {
+        const std::string value = find_partition_value(file_.entry.location(),
+                                                       encoder_.get_columns()[index].name, version);
+        for (std::string& text : kept_texts_) append_kept_cell(std::string_view(value), text);
+      }
+      for (std::string& text : kept_texts_) text += '\t';
+    }
+    for (std::string& text : kept_texts_) text.pop_back();
     return {};
   }
 
@@ -149,6 +183,7 @@ class ParquetReader final : public FileReader {
     for (size_t row = rows.begin - step_.begin; row < rows.end - step_.begin; ++row) {
       if (builder_.is_full()) RETURN_IF_ERROR(builder_.flush(callback));
       const Status status = errors_.contains(row) ? errors_[row] : add_row(row);
+      if (status.ok() && !kept_texts_.empty()) builder_.add_kept_text(kept_texts_[row]);
       if (status.ok()) continue;
       if (bad_row_budget == 0) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -205,13 +240,15 @@ class ParquetReader final : public FileReader {
   std::unique_ptr<ParquetTable> table_;
   FeatureEncoder encoder_;
   BatchBuilder builder_;
-  std::vector<ColumnFeatures> columns_;  // Parallel to the table's cursors.
+  std::vector<ColumnFeatures> columns_;  // Parallel to the table's first cursors.
+  std::vector<size_t> kept_indexes_;     // Each that is stored has a further cursor.
   std::vector<PartitionColumn> partition_columns_;
   bool has_lists_ = false;
 
   // The rows that columns_ hold.
   PositionRange step_;
   RowErrors errors_;
+  std::vector<std::string> kept_texts_;
   std::vector<const uint64_t*> single_keys_;  // Of each column.
   std::vector<size_t> single_key_ends_;       // From each column, the first without single keys.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "data/features/feature_encoder.h"
+#include "data/features/kept_cells.h"
 #include "data/text/criteo_fast_path.h"
 #include "data/text/row_parser.h"
 #include "data/text/row_splitter.h"
@@ -31,9 +32,14 @@ class DelimitedParser final : public RowParser {
         !layout.has_trailing_separator()) {
       regular_row_parser_ = select_regular_row_parser();
     }
+    // The inspection of the file has reported a missing column.
+    if (auto indexes = find_kept_columns(schema, layout); indexes.ok()) {
+      kept_indexes_ = *std::move(indexes);
+    }
   }
 
   size_t parse_regular_rows(std::string_view text, BatchBuilder& builder) override {
+    if (!kept_indexes_.empty()) return 0;
     if (regular_row_parser_ == nullptr)
       return has_unquoted_path_ ? parse_unquoted_rows(text, builder) : 0;
     const size_t size = regular_row_parser_(text, layout_.separator().front(), builder);
@@ -48,13 +54,13 @@ class DelimitedParser final : public RowParser {
     const Cells cells = splitter_.get_cells();
     const bool has_quote_error = !split_status.ok() && row.find('"') != std::string_view::npos;
     if (!has_quote_error && absl::c_all_of(cells, std::mem_fn(&std::string_view::empty))) {
-      return is_example_without_cells(cells.size()) ? encoder_.add_text_row({}, builder) : Status();
+      return is_example_without_cells(cells.size()) ? add_row({}, builder) : Status();
     }
     if (is_repeated_header(cells)) return check_header_is_no_example();
     const std::string_view label = split_status.ok() ? splitter_.get_label_cell().value_or("") : "";
     if (!contains_digit(label)) RETURN_IF_ERROR(check_row_without_number_label(cells, label));
     if (!split_status.ok()) return explain_split_error(row, split_status);
-    return encoder_.add_text_row(cells, builder);
+    return add_row(cells, builder);
   }
 
   Status check_row_end(std::string_view row, std::string_view text) override {
@@ -62,6 +68,19 @@ class DelimitedParser final : public RowParser {
   }
 
  private:
+  Status add_row(Cells cells, BatchBuilder& builder) {
+    RETURN_IF_ERROR(encoder_.add_text_row(cells, builder));
+    if (kept_indexes_.empty()) return {};
+    std::string text;
+    for (const size_t index : kept_indexes_) {
+      if (index < cells.size()) append_kept_cell(cells[index], text);
+      text += '\t';
+    }
+    text.pop_back();
+    builder.add_kept_text(std::move(text));
+    return {};
+  }
+
   size_t parse_unquoted_rows(std::string_view text, BatchBuilder& builder) {
     const char separator = layout_.separator().front();
     size_t size = 0;
@@ -153,6 +172,7 @@ class DelimitedParser final : public RowParser {
   RowSplitter splitter_;
   FeatureEncoder encoder_;
   NameSet header_names_;
+  std::vector<size_t> kept_indexes_;
   RegularRowParser regular_row_parser_ = nullptr;
 };
 

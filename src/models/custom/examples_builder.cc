@@ -27,6 +27,8 @@ void ExamplesBuilder::append_batch(const data::ExampleBatch& batch) {
   examples.keys.insert(examples.keys.end(), batch.keys.begin(), batch.keys.end());
   append_values(batch.values, batch.keys.size(), 1.0F, examples.values);
   examples.fields.insert(examples.fields.end(), batch.fields.begin(), batch.fields.end());
+  run_.slice_values.insert(run_.slice_values.end(), batch.kept_texts.begin(),
+                           batch.kept_texts.end());
 }
 
 Examples ExamplesBuilder::finish_examples() {
@@ -40,14 +42,16 @@ Examples ExamplesBuilder::finish_examples() {
 }
 
 Result<PreparedRun> ExamplesBuilder::finish_run(UnitRange /*units*/) {
-  const auto run = std::make_shared<CustomRun>(CustomRun{finish_examples(), run_.bad_row_count});
+  const auto run = std::make_shared<CustomRun>(
+      CustomRun{finish_examples(), run_.bad_row_count, std::move(run_.slice_values)});
   const auto sum_sizes = [](const auto&... arrays) {
     return ((arrays.capacity() * sizeof(arrays.front())) + ...);
   };
   const Examples& examples = run->examples;
-  return PreparedRun{run, sum_sizes(examples.labels, examples.weights, examples.offsets,
-                                    examples.keys, examples.values, examples.fields,
-                                    examples.key_indexes, examples.distinct_keys)};
+  return PreparedRun{
+      run,
+      sum_sizes(examples.labels, examples.weights, examples.offsets, examples.keys, examples.values,
+                examples.fields, examples.key_indexes, examples.distinct_keys, run->slice_values)};
 }
 
 }  // namespace spotps::models

@@ -9,6 +9,7 @@ namespace spotps::models {
 struct CustomRun {
   Examples examples;
   uint64_t bad_row_count = 0;
+  std::vector<std::string> slice_values = {};  // For each row, if the input has --slice-by.
 };
 
 // The builder of a custom model, whose prepared runs are CustomRun. Batches must have fields.

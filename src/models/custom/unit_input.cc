@@ -2,6 +2,7 @@
 
 #include "client/runtime/unit_state.h"
 #include "models/custom/examples_builder.h"
+#include "models/custom/init_model_rows.h"
 #include "models/model_loader.h"
 #include "models/worker_input.h"
 #include "models/workload_packing.h"
@@ -37,6 +38,7 @@ Result<Worker> Worker::connect(WorkerOptions options) {
   if (!options.is_loader) {
     worker.loader_ = models::start_worker_loader(runtime);
     RETURN_IF_ERROR(unpack_job_workload(*runtime));
+    runtime->set_init_model(models::make_init_model_rows(runtime->get_layout().info));
   }
   ASSIGN_OR_RETURN(worker.input_, models::start_worker_input(std::move(runtime), options));
   return worker;
@@ -51,6 +53,7 @@ Result<std::shared_ptr<const Examples>> Unit::read_examples() {
     return error;
   }
   state_->examples = {run, &run->examples};
+  state_->slice_values = run->slice_values;
   state_->skipped_row_count = run->bad_row_count;
   RETURN_IF_ERROR(set_loss(0));
   state_->metrics.has_loss = false;

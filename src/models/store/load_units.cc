@@ -28,17 +28,23 @@ size_t count_load_units(const pb::ModelMetadata& metadata) {
   return unit_count;
 }
 
+Status check_is_init_model(const pb::ModelMetadata& metadata, const std::string& location,
+                           const pb::JobSpec& spec) {
+  const auto setting = spec.settings().find(kInitModelSetting);
+  if (setting != spec.settings().end() && setting->second == identify_model(metadata) &&
+      count_load_units(metadata) == spec.load_unit_count()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "{} is not the model that job {} continues",
+                    location, spec.job_id());
+}
+
 Result<LoadUnits> LoadUnits::open(const std::string& location, const pb::JobSpec& spec,
                                   const object_store::RetryPolicy& retry) {
   LoadUnits units;
   ASSIGN_OR_RETURN(units.files_, find_model_files(location, retry));
   const pb::ModelMetadata& metadata = units.get_metadata();
-  const auto setting = spec.settings().find(kInitModelSetting);
-  if (setting == spec.settings().end() || setting->second != identify_model(metadata) ||
-      count_load_units(metadata) != spec.load_unit_count()) {
-    return make_error(ErrorCode::kFailedPrecondition, "{} is not the model that job {} continues",
-                      location, spec.job_id());
-  }
+  RETURN_IF_ERROR(check_is_init_model(metadata, location, spec));
   for (int table_index = 0; table_index < metadata.tables_size(); ++table_index) {
     const auto& parts = metadata.tables(table_index).parts();
     for (int part_index = 0; part_index < parts.size(); ++part_index) {

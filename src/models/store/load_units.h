@@ -22,6 +22,10 @@ inline bool has_block_checksums(const pb::ModelMetadata& metadata) {
 
 size_t count_load_units(const pb::ModelMetadata& metadata);
 
+// Returns kFailedPrecondition unless metadata is of the model that the job continues.
+Status check_is_init_model(const pb::ModelMetadata& metadata, const std::string& location,
+                           const pb::JobSpec& spec);
+
 // The records that each unit of clock -1 assigns. They depend on the manifest alone, and unfinished
 // jobs rely on them. Thread-safe.
 class LoadUnits {

@@ -49,15 +49,18 @@ void ModelScorer::predict_batch(const data::ExampleBatch& batch,
 Status ModelScorer::write_predictions(const pb::Manifest& manifest, TextSink sink) const {
   const Model& model = get_model(settings_.kind());
   RETURN_IF_ERROR(model.check_input(settings_, manifest));
-  const auto append_lines = [this](const data::ExampleBatch& batch, std::string& text) {
+  const auto append_lines = [&](const data::ExampleBatch& batch, std::string& text) {
     std::vector<float> predictions;
     predict_batch(batch, predictions);
     std::array<char, 32> digits{};
-    for (const float prediction : predictions) {
-      text.append(digits.data(), std::to_chars(digits.begin(), digits.end(), prediction).ptr);
+    for (size_t row = 0; row < predictions.size(); ++row) {
+      if (!batch.kept_texts.empty()) text.append(batch.kept_texts[row]).push_back('\t');
+      text.append(digits.data(), std::to_chars(digits.begin(), digits.end(), predictions[row]).ptr);
       text += '\n';
     }
-    for (uint32_t index = 0; index < batch.bad_row_count; ++index) text += "nan\n";
+    for (uint32_t index = 0; index < batch.bad_row_count; ++index) {
+      text.append(manifest.schema().kept_columns_size(), '\t').append("nan\n");
+    }
   };
   return data::scan_rows<std::string>(
              manifest, append_lines, [&](std::string& text) { return sink(text); },

@@ -36,6 +36,7 @@ class ModelScorer {
   void predict_batch(const data::ExampleBatch& batch, std::vector<float>& predictions) const;
 
   // Passes one line for each row of the input to sink, in order; "nan" for a skipped bad row.
+  // A line starts with the row's kept text and a tab, if the input has one.
   Status write_predictions(const pb::Manifest& manifest, TextSink sink) const;
 
  private:

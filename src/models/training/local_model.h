@@ -76,6 +76,7 @@ struct ModelArrays {
   // them with the row's weighted residual and the sum of all its factors.
   float* row_scalars = nullptr;
   float* row_factor_sums = nullptr;
+  float* row_scores = nullptr;  // If set, a pass stores each row's score before its step.
 };
 
 // The parameters of one UnitExamples' keys, trained by sequential AdaGrad as docs/models.md

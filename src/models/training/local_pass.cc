@@ -49,7 +49,8 @@ LocalPass::LocalPass(const pb::JobSpec& spec, const pb::Workload& workload)
 
 Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run,
                                             std::span<const base::Buffer> replies,
-                                            uint64_t in_flight_unit_count, size_t thread_count) {
+                                            uint64_t in_flight_unit_count, size_t thread_count,
+                                            std::span<float> row_scores) {
   size_t byte_count = 0;
   for (const base::Buffer& reply : replies) byte_count += reply.size();
   const base::Parallelism parallelism = {
@@ -63,6 +64,7 @@ Result<RunUpdate> LocalPass::compute_update(const EncodedRun& run,
   rows_.resize(run.get_row_count());
   std::iota(rows_.begin(), rows_.end(), 0);
   if (shuffles_rows_) shuffle_rows(run.first_unit_index, rows_);
+  model_.row_scores = row_scores.empty() ? nullptr : row_scores.data();
   const double loss_sum = model_.train(run, rows_, make_schedule(run, in_flight_unit_count));
 
   std::optional<std::vector<base::Buffer>> slices =

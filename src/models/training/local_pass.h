@@ -24,9 +24,11 @@ class LocalPass {
 
   // Trains on run, which must have rows. replies are those of its key_slices. in_flight_unit_count
   // is that of the grant, and includes the units of run. Returns kFailedPrecondition on overflow.
-  // Up to thread_count threads convert the rows, which does not affect the result.
+  // Up to thread_count threads convert the rows, which does not affect the result. row_scores is
+  // empty, or receives the score before its step of each row that has a weight.
   Result<RunUpdate> compute_update(const EncodedRun& run, std::span<const base::Buffer> replies,
-                                   uint64_t in_flight_unit_count = 1, size_t thread_count = 1);
+                                   uint64_t in_flight_unit_count = 1, size_t thread_count = 1,
+                                   std::span<float> row_scores = {});
 
  private:
   PassSchedule make_schedule(const UnitExamples& examples, uint64_t in_flight_unit_count) const;

@@ -107,6 +107,7 @@ class RowLearner {
       }
       FactorVectors factor_sums;
       const Score score = compute_score(row, factor_sums);
+      if (model_.row_scores != nullptr) model_.row_scores[row.index] = score.value;
       LossTerms terms = compute_loss_terms(score.value, examples_.labels[row.index]);
       // The prefetches overlap a long dependency chain.
       prefetch_rows(rows.subspan(index), later_row);

@@ -1,15 +1,43 @@
 #include "submit/evaluation/custom_validation.h"
 
+#include <spdlog/spdlog.h>
+
 #include <cmath>
+#include <set>
 
 #include "data/input_files.h"
+#include "data/parallel_scan.h"
 #include "models/custom/custom_manifest.h"
+#include "models/store/stored_model.h"
 #include "models/workload.h"
 #include "protocol/weighted_metrics.h"
-#include "submit/evaluation/validation.h"
+#include "submit/evaluation/quality_report.h"
 #include "submit/planning/job_settings.h"
 
 namespace spotps::submit {
+
+Status check_validation_rows(const pb::Manifest& manifest) {
+  if (manifest.schema().kept_columns().empty()) return data::check_rows(manifest);
+  using Values = std::set<std::string>;
+  Values values;
+  const auto add_batch = [](const data::ExampleBatch& batch, Values& chunk) {
+    chunk.insert(batch.kept_texts.begin(), batch.kept_texts.end());
+  };
+  const auto add_chunk = [&](Values& chunk) -> Status {
+    values.merge(chunk);
+    const auto is_short = [](const std::string& value) {
+      return value.size() <= protocol::kMaxJobSliceValueSize;
+    };
+    if (values.size() <= protocol::kMaxJobSliceCount && std::ranges::all_of(values, is_short))
+      return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--slice-by is {}; with --model custom, expected a column with at most {} "
+                      "values of at most {} bytes",
+                      manifest.schema().kept_columns(0), protocol::kMaxJobSliceCount,
+                      protocol::kMaxJobSliceValueSize);
+  };
+  return data::scan_rows<Values>(manifest, add_batch, add_chunk).status();
+}
 
 Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
@@ -27,21 +55,52 @@ Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
   return {};
 }
 
-protocol::Json make_custom_validation(const pb::Workload& workload, const pb::JobStatus& status) {
-  if (!workload.has_validation_manifest()) return protocol::Json::object();
-  const pb::WeightedMetrics totals = protocol::get_weighted_metrics(status.validation_totals());
-  if (totals.weight_sum() == 0 || totals.default_loss_example_count() == totals.example_count()) {
+void add_init_model_clocks(const pb::ModelMetadata& metadata, pb::JobSpec& spec) {
+  constexpr uint64_t kMaxModelSize = 1 << 30;
+  uint64_t byte_count = 0;
+  for (const pb::ModelTable& table : metadata.tables()) {
+    for (const pb::ModelPart& part : table.parts()) {
+      byte_count += models::get_part_file_size(table.spec(), part);
+    }
+  }
+  if (spec.init_model_location().empty() || byte_count > kMaxModelSize) {
+    spdlog::warn("the model will not be compared with --init-model, which {}",
+                 byte_count > kMaxModelSize ? "exceeds 1 GiB" : "is from release 0.1.0");
+    return;
+  }
+  spec.set_validates_init_model(true);
+  spec.set_clock_count(spec.clock_count() + spec.validation_clock_count());
+  spec.set_validation_clock_count(2 * spec.validation_clock_count());
+}
+
+protocol::Json describe_custom_quality(const pb::Workload& workload,
+                                       const pb::UnitMetrics& totals) {
+  const pb::WeightedMetrics sums = protocol::get_weighted_metrics(totals);
+  if (sums.weight_sum() == 0 || sums.default_loss_example_count() == sums.example_count()) {
     return protocol::Json::object();
   }
-  const double loss = totals.loss_sum() / totals.weight_sum();
-  const double mean_label = totals.label_sum() / totals.weight_sum();
-  protocol::Json fields = {{"validation_example_count", totals.example_count()},
-                           {"validation_mean_label", mean_label},
-                           {"validation_loss", loss}};
+  const double loss = sums.loss_sum() / sums.weight_sum();
+  const double mean_label = sums.label_sum() / sums.weight_sum();
+  protocol::Json fields = {
+      {"example_count", sums.example_count()}, {"mean_label", mean_label}, {"loss", loss}};
+  const pb::Quality& message = totals.quality();
+  if (!message.labels().empty() && message.labels(0).example_count() == sums.example_count()) {
+    protocol::QualityAccumulator quality(protocol::kLoggedResolution);
+    quality.add_message(message);
+    fields.update(
+        describe_quality(quality, workload.manifest().schema(), /*has_real_labels=*/false));
+    return fields;
+  }
+  if (!message.labels().empty() ||
+      !workload.validation_manifest().schema().kept_columns().empty()) {
+    spdlog::warn(
+        "the report has no AUC and no slices: not every validation unit has called "
+        "set_predictions");
+  }
   if (workload.manifest().label_type() == pb::LABEL_BINARY) {
-    fields["validation_log_loss"] = loss;
-    fields["validation_base_log_loss"] = compute_entropy(mean_label);
-    fields["validation_auc"] = nullptr;
+    fields["log_loss"] = loss;
+    fields["base_log_loss"] = compute_entropy(mean_label);
+    fields["auc"] = nullptr;
   }
   return fields;
 }

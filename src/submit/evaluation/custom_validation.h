@@ -4,17 +4,24 @@
 // clocks.
 
 #include "base/errors.h"
-#include "models/workload.pb.h"
+#include "models/store/model.pb.h"
 #include "protocol/message_json.h"
 #include "protocol/status.pb.h"
 
 namespace spotps::submit {
 
+// Fails as data::check_rows does, or if the slices would not fit into the commit log.
+Status check_validation_rows(const pb::Manifest& manifest);
+
 // Appends the clocks for the rows of manifest, in units of the training units' size.
 Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec);
 
-// Returns the validation_* fields of report.json; none if the workers have reported no loss. With
-// binary labels, the loss is taken to be the log-loss.
-protocol::Json make_custom_validation(const pb::Workload& workload, const pb::JobStatus& status);
+// Doubles them, so that the workers score the same rows with the model of metadata too, if each can
+// afford a copy of it.
+void add_init_model_clocks(const pb::ModelMetadata& metadata, pb::JobSpec& spec);
+
+// Returns the fields of describe_quality and `loss`; none if the workers have reported no loss.
+// Unless every unit has reported predictions, a loss of binary labels is taken to be the log-loss.
+protocol::Json describe_custom_quality(const pb::Workload& workload, const pb::UnitMetrics& totals);
 
 }  // namespace spotps::submit

@@ -30,9 +30,14 @@ bool LossComparison::is_inconclusive() const {
 
 void LossAccumulator::add_example(float prediction, float label, float weight,
                                   std::optional<float> initial_prediction) {
+  add_loss(models::get_model(kind_).compute_loss(prediction, label), label, weight,
+           initial_prediction);
+}
+
+void LossAccumulator::add_loss(double loss, float label, float weight,
+                               std::optional<float> initial_prediction) {
   const bool is_squared_loss = models::get_model(kind_).has_real_labels();
   if (row_count_++ == 0 && is_squared_loss) label_offset_ = label;
-  const double loss = models::get_model(kind_).compute_loss(prediction, label);
   const double initial_loss =
       initial_prediction ? models::get_model(kind_).compute_loss(*initial_prediction, label) : 0;
   const double shifted_label = label - label_offset_;

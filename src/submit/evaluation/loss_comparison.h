@@ -31,6 +31,8 @@ class LossAccumulator {
   // initial_prediction is that of the warm-start model, for every example or for none.
   void add_example(float prediction, float label, float weight,
                    std::optional<float> initial_prediction = std::nullopt);
+  // The same, for a prediction whose loss is known.
+  void add_loss(double loss, float label, float weight, std::optional<float> initial_prediction);
 
   // Marks the examples since the last call as consecutive rows of a sample, which may be
   // correlated. unsampled_share is the part of the input that the sample lacks.

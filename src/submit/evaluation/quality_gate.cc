@@ -7,9 +7,11 @@
 
 #include "models/model.h"
 #include "models/training/normalization.h"
+#include "object_store/byte_source.h"
 #include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/training_sample.h"
 #include "submit/evaluation/validation.h"
+#include "submit/evaluation/validation_copy.h"
 #include "submit/job_errors.h"
 #include "submit/planning/prepare_job.h"
 #include "submit/training/divergence.h"
@@ -54,17 +56,20 @@ std::string describe_excess_loss(const LossComparison& comparison, std::string_v
       describe_remedy(workload));
 }
 
+// A comparison with the warm-start model, and with what remains after max_regression of its gain.
+struct Regression {
+  LossComparison change;
+  LossComparison limit;
+  double constant_loss;
+};
+
 // Returns "" unless the model loses significantly more than max_regression of the gain of
 // initial_model. One without a gain sets no higher bar than the constant does.
-std::string describe_regression(const LossAccumulator& losses, double max_regression,
+std::string describe_regression(const Regression& regression, double max_regression,
                                 const std::string& initial_model) {
-  const double constant_loss = losses.compare_with_constant().baseline_loss;
-  const LossComparison comparison = losses.compare_with_initial_model(0);
-  const double initial_gain = constant_loss - comparison.baseline_loss;
-  if (!(initial_gain > 0) ||
-      !losses.compare_with_initial_model(max_regression).is_significantly_worse()) {
-    return "";
-  }
+  const LossComparison& comparison = regression.change;
+  const double initial_gain = regression.constant_loss - comparison.baseline_loss;
+  if (!(initial_gain > 0) || !regression.limit.is_significantly_worse()) return "";
   return fmt::format(
       "the model is worse than {}, which it continues: on {} validation rows its mean loss is "
       "{:.5g}, against {:.5g}; it loses {:.2f} of the gain over a constant prediction, and "
@@ -117,14 +122,17 @@ class QualityGate {
       : options_(options), job_(job), workload_(workload), status_(status) {}
 
   Evaluation evaluate_custom_model() const {
-    Evaluation evaluation{make_custom_validation(workload_, status_),
-                          find_final_divergence(options_.quality_limits, workload_, status_)};
+    Evaluation evaluation{
+        add_name_prefix("validation_",
+                        describe_custom_quality(workload_, status_.validation_totals())),
+        find_final_divergence(options_.quality_limits, workload_, status_)};
     const protocol::Json& validation = evaluation.validation;
     if (!evaluation.rejection_reason.empty()) return evaluation;
     if (workload_.has_validation_manifest() && validation.empty()) {
       evaluation.rejection_reason =
           "the model is not validated: no validation unit has reported a loss; call "
-          "set_loss or set_metrics in those units (in C++, a loss_sum of 0 requires has_loss), or "
+          "set_predictions, set_loss or set_metrics in those units (in C++, a loss_sum of 0 "
+          "requires has_loss), or "
           "omit --validation";
     } else if (validation.contains("validation_base_log_loss")) {
       const LossComparison comparison = compare_mean_log_losses(
@@ -132,6 +140,8 @@ class QualityGate {
           validation.at("validation_base_log_loss"));
       evaluation.rejection_reason = describe_excess_loss(comparison, "validation", workload_);
     }
+    if (!validation.empty() && job_.spec().validates_init_model())
+      add_custom_regression(evaluation);
     return evaluation;
   }
 
@@ -152,9 +162,10 @@ class QualityGate {
       }
       RETURN_IF_ERROR(name_option("--validation", metrics.status()));
       const LossComparison comparison = metrics->get_losses().compare_with_constant();
-      evaluation = {metrics->convert_to_json(),
-                    describe_excess_loss(comparison, "validation", workload_),
-                    describe_missing_evidence(comparison, "validation", "a constant")};
+      evaluation = {
+          add_name_prefix("validation_", metrics->convert_to_json(workload_.manifest().schema())),
+          describe_excess_loss(comparison, "validation", workload_),
+          describe_missing_evidence(comparison, "validation", "a constant")};
       if (input->initial_model) {
         add_regression(metrics->get_losses(), input->initial_model_location, evaluation);
         // The validation rows may show that the initial model is the one that is wrong.
@@ -213,12 +224,44 @@ class QualityGate {
                                                                       : initial_loss;
     if (!evaluation.rejection_reason.empty()) return;
     const double max_regression = options_.quality_limits.max_regression;
-    evaluation.rejection_reason = describe_regression(losses, max_regression, initial_model);
+    evaluation.rejection_reason = describe_regression(
+        {losses.compare_with_initial_model(0), losses.compare_with_initial_model(max_regression),
+         losses.compare_with_constant().baseline_loss},
+        max_regression, initial_model);
     if (evaluation.missing_evidence.empty() &&
         initial_loss < losses.compare_with_constant().baseline_loss) {
       evaluation.missing_evidence = describe_missing_evidence(
           losses.compare_with_initial_model(max_regression), "validation", "--max-regression");
     }
+  }
+
+  // Different units score the two models, so only their mean losses can be compared.
+  void add_custom_regression(Evaluation& evaluation) const {
+    protocol::Json& validation = evaluation.validation;
+    const protocol::Json initial = describe_custom_quality(workload_, status_.init_model_totals());
+    const uint64_t row_count = validation.at("validation_example_count");
+    if (initial.value("example_count", uint64_t{0}) != row_count) {
+      spdlog::warn("the model is not compared with --init-model, which some worker could not read");
+      return;
+    }
+    const std::string initial_model =
+        object_store::redact_location(job_.spec().init_model_location());
+    const double initial_loss = find_number(initial, {"log_loss", "loss"});
+    validation["validation_init_model"] = initial_model;
+    validation["validation_init_model_loss"] = initial_loss;
+    if (!evaluation.rejection_reason.empty() || !initial.contains("log_loss") ||
+        !compares_with_initial_model(options_, job_.spec())) {
+      return;
+    }
+    const double max_regression = options_.quality_limits.max_regression;
+    const double constant_loss = validation.at("validation_base_log_loss");
+    LossComparison change =
+        compare_mean_log_losses(row_count, validation.at("validation_log_loss"), constant_loss);
+    change.baseline_loss = initial_loss;
+    LossComparison limit = change;
+    limit.baseline_loss = std::lerp(initial_loss, constant_loss, max_regression);
+    evaluation.rejection_reason =
+        describe_regression({change, limit, constant_loss}, max_regression, initial_model);
   }
 
   // Returns "" unless the training labels contradict the warm-start model.
@@ -351,10 +394,11 @@ Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobReply&
 
 Status validate_quality_limits(const QualityLimits& limits, const pb::JobSpec& spec) {
   if (!limits.max_calibration_error || spec.model() == "lr" || spec.model() == "fm" ||
-      spec.model() == "dcn")
+      spec.model() == "dcn" || spec.model() == "custom")
     return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "--max-calibration-error requires --model lr, fm or dcn, not {}", spec.model());
+                    "--max-calibration-error requires --model lr, fm, dcn or custom, not {}",
+                    spec.model());
 }
 
 }  // namespace spotps::submit

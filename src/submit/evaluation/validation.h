@@ -2,51 +2,45 @@
 
 #include <vector>
 
-#include "protocol/message_json.h"
+#include "models/store/model_scorer.h"
 #include "submit/evaluation/loss_comparison.h"
+#include "submit/evaluation/quality_report.h"
 #include "submit/evaluation/validation_input.h"
 
+// Scores held-out rows with a built-in model, on all cores.
 namespace spotps::submit {
 
-// Returns the log-loss of predicting rate for labels whose mean it is.
-double compute_entropy(double rate);
-
-// Accumulates the quality of predictions in constant memory.
+// The quality of a built-in model's predictions, and what the gate needs to compare it.
 class QualityMetrics {
  public:
   explicit QualityMetrics(pb::ModelKind kind);
 
-  void add_example(float prediction, float label, float weight = 1,
+  // Thread-safe.
+  protocol::ScoredLabel score_label(float prediction, float label, float weight = 1) const;
+
+  // slice is null unless the rows are sliced.
+  void add_example(const protocol::ScoredLabel& scored, const std::string* slice = nullptr,
                    std::optional<float> initial_prediction = std::nullopt);
 
-  bool has_weight() const { return total_.weight > 0; }
+  bool has_weight() const;
   const LossAccumulator& get_losses() const { return losses_; }
 
-  // Returns the validation_* fields of report.json. Requires has_weight().
-  protocol::Json convert_to_json() const;
+  // As describe_quality. Requires has_weight().
+  protocol::Json convert_to_json(const pb::InputSchema& schema = {}) const;
 
  private:
-  // The examples in a narrow interval of predictions.
-  struct Bin {
-    uint64_t row_count = 0;
-    double weight = 0;
-    double label_sum = 0;
-    double prediction_sum = 0;
-
-    void add_bin(const Bin& other);
-  };
-
-  protocol::Json compute_auc() const;
-  protocol::Json make_calibration_table() const;
-
-  pb::ModelKind kind_;
-  Bin total_;
+  bool has_real_labels_;
+  protocol::QualityAccumulator quality_{protocol::kLocalResolution};
   LossAccumulator losses_;
-  std::vector<Bin> bins_;  // Ascending; empty for mf.
 };
 
 // Scores every row of input. model has the values of input.keys.
 Result<QualityMetrics> validate_model(const RunOptions& options, const pb::ModelSettings& settings,
                                       const ModelSubset& model, const ValidationInput& input);
+
+// Scores every row of manifest, whose kept text is its slice.
+Result<QualityMetrics> evaluate_stored_model(const pb::ModelSettings& settings,
+                                             const models::ModelScorer& scorer,
+                                             const pb::Manifest& manifest);
 
 }  // namespace spotps::submit

@@ -9,6 +9,7 @@
 
 #include "base/file_system.h"
 #include "base/hash.h"
+#include "base/ordered_tasks.h"
 #include "data/conversion.h"
 #include "data/features/columns.h"
 #include "data/input_files.h"
@@ -31,11 +32,22 @@ uint64_t hash_locations(const RunOptions& options, const pb::JobSpec& spec) {
   for (const std::string& location : options.validation_paths) {
     hash = base::hash_bytes(identify_location(location), hash);
   }
-  return hash;
+  return options.slice_column.empty() ? hash : base::hash_bytes(options.slice_column, hash);
 }
 
 std::string get_file_name(const pb::JobSpec& spec, uint64_t rows_hash) {
   return fmt::format("validation-{}-{:016x}.spotps", spec.job_id(), rows_hash);
+}
+
+std::string get_source_copy_name(const pb::JobSpec& spec, int file_index) {
+  return fmt::format("validation-{}-file-{}", spec.job_id(), file_index);
+}
+
+std::string get_copy_directory(const RunOptions& options) {
+  std::error_code error;
+  return options.output_url.empty()
+             ? std::filesystem::absolute(options.scratch_directory, error).string()
+             : object_store::join_location(options.output_url, kBucketDirectoryName);
 }
 
 // Synthetic rows need no file.
@@ -43,6 +55,9 @@ std::vector<std::string> list_file_names(const pb::JobSpec& spec, const pb::Vali
   std::vector<std::string> names;
   for (const uint64_t rows_hash : {copy.rows_hash(), copy.init_model_rows_hash()}) {
     if (rows_hash != 0) names.push_back(get_file_name(spec, rows_hash));
+  }
+  for (int index = 0; std::cmp_less(index, copy.file_count()); ++index) {
+    names.push_back(get_source_copy_name(spec, index));
   }
   return names;
 }
@@ -185,35 +200,83 @@ Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::Model
       return make_comparison_error(hash.status());
     }
   }
-  copy.set_directory(options.output_url.empty()
-                         ? std::filesystem::absolute(options.scratch_directory, error).string()
-                         : object_store::join_location(options.output_url, kBucketDirectoryName));
+  copy.set_directory(get_copy_directory(options));
   return copy;
 }
 
-Status upload_file(const std::string& path, object_store::FileWriter& writer) {
+Status copy_file(const RunOptions& options, const pb::InputFile& file,
+                 const std::string& directory_location, const std::string& name) {
   constexpr uint64_t kBufferBytes = 4 << 20;
-  ASSIGN_OR_RETURN(const auto file,
-                   base::get_posix_file_system().open_file(path, base::OpenMode::kRead));
-  ASSIGN_OR_RETURN(const uint64_t byte_count, file->get_size());
+  ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
+  ASSIGN_OR_RETURN(
+      const auto directory,
+      object_store::open_directory(directory_location, {.stop_token = options.stop_token}));
+  ASSIGN_OR_RETURN(const auto writer, directory->create_file(name));
+  source->prefetch_ranges({{0, file.byte_count()}});
   std::string buffer;
-  for (uint64_t offset = 0; offset < byte_count; offset += buffer.size()) {
-    buffer.resize(std::min(kBufferBytes, byte_count - offset));
-    RETURN_IF_ERROR(file->read_at(offset, std::as_writable_bytes(std::span(buffer))));
-    RETURN_IF_ERROR(writer.append_bytes(buffer));
+  for (uint64_t offset = 0; offset < file.byte_count(); offset += buffer.size()) {
+    RETURN_IF_ERROR(options.check_interrupt());
+    buffer.resize(std::min(kBufferBytes, file.byte_count() - offset));
+    RETURN_IF_ERROR(source->read_at(offset, buffer));
+    RETURN_IF_ERROR(writer->append_bytes(buffer));
   }
-  return writer.finish_file("");
+  return writer->finish_file("");
 }
 
 Status upload_copy(const RunOptions& options, const pb::JobSpec& spec,
                    const pb::ValidationCopy& copy) {
   for (const std::string& name : list_file_names(spec, copy)) {
-    ASSIGN_OR_RETURN(
-        const auto directory,
-        object_store::open_directory(copy.directory(), {.stop_token = options.stop_token}));
-    ASSIGN_OR_RETURN(const auto writer, directory->create_file(name));
-    RETURN_IF_ERROR(upload_file(options.scratch_directory + "/" + name, *writer));
+    ASSIGN_OR_RETURN(const auto files,
+                     data::list_input_files(options.scratch_directory + "/" + name));
+    RETURN_IF_ERROR(copy_file(options, files.front(), copy.directory(), name));
   }
+  return {};
+}
+
+// Makes the copy unless it exists.
+Status attach_source_copy(const RunOptions& options, const std::string& directory,
+                          const std::string& name, pb::InputFile& file) {
+  const auto find_copy = [&]() -> Status {
+    ASSIGN_OR_RETURN(const auto copies,
+                     data::list_input_files(object_store::join_location(directory, name)));
+    if (copies.size() != 1 || copies[0].byte_count() != file.byte_count()) {
+      return make_error(ErrorCode::kDataLoss, "{} is incomplete", name);
+    }
+    *file.mutable_copy() = copies[0];
+    return {};
+  };
+  file.clear_copy();
+  if (find_copy().ok()) return {};
+  RETURN_IF_ERROR(copy_file(options, file, directory, name));
+  return find_copy();
+}
+
+// The units of a custom job divide the bytes of --validation. A copy of those bytes has the same
+// rows at the same positions, so a worker that may not read --output can use the originals.
+Status pin_source_files(const RunOptions& options, pb::Workload workload, pb::JobSpec& spec) {
+  pb::Manifest& manifest = *workload.mutable_validation_manifest();
+  if (manifest.files().empty()) return {};
+  const bool was_pinned = spec.submission().has_validation();
+  pb::ValidationCopy& copy = *spec.mutable_submission()->mutable_validation();
+  if (copy.directory().empty()) copy.set_directory(get_copy_directory(options));
+  copy.set_file_count(manifest.files_size());
+  if (!object_store::is_url(copy.directory())) {
+    RETURN_IF_ERROR(base::get_posix_file_system().create_directories(copy.directory()));
+  }
+  const auto pin_file = [&](uint64_t index) -> Status {
+    pb::InputFile& file = *manifest.mutable_files(static_cast<int>(index));
+    if (file.is_converted()) return {};
+    const Status status = attach_source_copy(
+        options, copy.directory(), get_source_copy_name(spec, static_cast<int>(index)), file);
+    // The workers may already have scored the file, and otherwise pause the job.
+    const bool is_changed =
+        status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kFailedPrecondition;
+    return was_pinned || is_changed ? options.check_interrupt() : status;
+  };
+  RETURN_IF_ERROR(
+      name_option("--validation",
+                  base::run_parallel_tasks(manifest.files_size(), base::kIoThreadCount, pin_file)));
+  spec.set_workload(workload.SerializeAsString());
   return {};
 }
 
@@ -223,7 +286,8 @@ Status pin_validation_rows(const RunOptions& options, const pb::Workload& worklo
                            pb::JobSpec& spec) {
   if (!models::get_model(workload.model().kind()).is_predictive()) {
     // The workers score these rows, in clocks that only the planning can add.
-    if (options.validation_paths.empty() || workload.has_validation_manifest()) return {};
+    if (workload.has_validation_manifest()) return pin_source_files(options, workload, spec);
+    if (options.validation_paths.empty()) return {};
     return make_error(kOtherJobUnfinished, "the unfinished job {} has no --validation",
                       spec.job_id());
   }

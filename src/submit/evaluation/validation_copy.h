@@ -5,8 +5,9 @@
 #include "models/workload.pb.h"
 #include "submit/run_options.h"
 
-// A built-in model is judged on a copy of --validation that is made before its job is submitted.
-// The copy is in options.scratch_directory, and also in the bucket if --output is one.
+// A model is judged on a copy of --validation that is made before its job is submitted.
+// The copy is in options.scratch_directory, and also in the bucket if --output is one. That of
+// a custom job is only in one of these, and its workload refers to it.
 namespace spotps::submit {
 
 // Makes the copy and records it in spec, unless spec has one that still exists. Then --validation

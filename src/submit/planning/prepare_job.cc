@@ -5,7 +5,6 @@
 #include <set>
 
 #include "data/features/schema_compatibility.h"
-#include "data/parallel_scan.h"
 #include "models/custom/custom_manifest.h"
 #include "models/model.h"
 #include "models/store/load_units.h"
@@ -13,6 +12,7 @@
 #include "models/workload.h"
 #include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/quality_gate.h"
+#include "submit/evaluation/validation_copy.h"
 #include "submit/job_errors.h"
 #include "submit/resume/job_command.h"
 #include "submit/training/init_model.h"
@@ -23,15 +23,19 @@ namespace {
 
 Status add_custom_validation(const RunOptions& options, pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(pb::Manifest manifest, make_validation_manifest(options, spec));
-  RETURN_IF_ERROR(data::check_rows(manifest));
+  RETURN_IF_ERROR(check_validation_rows(manifest));
   return add_validation_clocks(std::move(manifest), spec);
 }
 
-Status add_warm_start(const std::string& model_directory, pb::JobSpec& spec) {
+Status add_warm_start(const RunOptions& options, pb::JobSpec& spec) {
+  const std::string& model_directory = options.init_model_directory;
   ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(model_directory));
   RETURN_IF_ERROR(plan_warm_start(metadata, spec));
   if (models::has_block_checksums(metadata)) {
     spec.set_init_model_location(resolve_links(model_directory));
+  }
+  if (spec.validation_clock_count() > 0 && compares_with_initial_model(options, spec)) {
+    add_init_model_clocks(metadata, spec);
   }
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
   models::include_libffm_fields(metadata.model_settings().field_count(), workload);
@@ -64,7 +68,9 @@ Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const p
        .max_bad_row_count = spec.max_bad_row_count(),
        .uses_field_indexes = models::get_model(workload.model().kind()).has_network(),
        .keeps_location_order = true,
-       .listing_filter = make_output_filter(options)},
+       .listing_filter = make_output_filter(options),
+       .kept_columns = options.slice_column.empty() ? std::vector<std::string>()
+                                                    : std::vector{options.slice_column}},
       get_validation_scratch_directory(options));
 }
 
@@ -78,7 +84,7 @@ Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
   if (!options.init_model_directory.empty()) {
     RETURN_IF_ERROR(
         name_option("--init-model " + object_store::redact_location(options.init_model_directory),
-                    add_warm_start(options.init_model_directory, spec)));
+                    add_warm_start(options, spec)));
   }
   *spec.mutable_prices() = options.prices;
   spec.set_epoch_count(workload.layout().epoch_count());

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/job_status.h"
+#include "submit/evaluation/quality_report.h"
 
 namespace spotps::submit {
 namespace {
@@ -60,6 +61,10 @@ void JobTimeline::add_loss_point(double seconds, const pb::JobStatus& status) {
       (totals.loss_sum() - totals_.loss_sum()) / (totals.example_count() - totals_.example_count());
   loss_curve_.push_back(
       {{"seconds", seconds}, {"example_count", totals.example_count()}, {"loss", loss}});
+  if (!status.recent_quality().empty()) {
+    const protocol::Json figures = describe_figures(status.recent_quality(0));
+    for (const char* name : {"auc", "calibration"}) loss_curve_.back()[name] = figures.at(name);
+  }
   totals_ = totals;
   progress_step_ = step;
 }

@@ -9,6 +9,7 @@
 #include "data/input_files.h"
 #include "object_store/byte_source.h"
 #include "protocol/worker_usage.h"
+#include "submit/evaluation/quality_report.h"
 
 namespace spotps::submit {
 namespace {
@@ -87,6 +88,9 @@ protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata&
                             : protocol::Json()},
       {"cost", client::convert_cost_to_json(status)}};
   report.update(protocol::convert_to_json(status.counters()));
+  if (!status.progressive_quality().empty()) {
+    report.update(add_name_prefix("progressive_", describe_figures(status.progressive_quality(0))));
+  }
   report["validation_log_loss"] = nullptr;
   report.update(validation);
   const pb::WorkerUsage& usage = status.counters().worker_usage();

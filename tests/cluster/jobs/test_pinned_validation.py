@@ -1,4 +1,4 @@
-"""A built-in model is judged on the rows that --validation had when its job was submitted."""
+"""A model is judged on the rows that --validation had when its job was submitted."""
 
 import gzip
 import json
@@ -180,16 +180,31 @@ def test_init_model_is_scored_on_the_copy_with_its_dropped_features(cluster, tmp
         read_report(tmp_path / "initial")["validation_log_loss"], rel=1e-5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/custom-validation-is-not-pinned.md")
-def test_custom_job_resumes_after_its_validation_has_changed(cluster, start_process, arguments,
-                                                             tmp_path):
+@pytest.mark.parametrize("output", ["local", "s3://bucket/out"])
+@pytest.mark.parametrize("fault", ["replaced", "deleted", "copy lost"])
+def test_custom_job_resumes_after_its_validation_has_changed(storage, cluster, start_process,
+                                                             arguments, tmp_path, output, fault):
+    if output != "local":
+        arguments[3] = output
     arguments += ["--model", "custom", "--table", "sums:int64:1:add"]
     cluster.abandon_job(*arguments)
-    (tmp_path / "hour-1").write_bytes(TRAINING_ROWS * 50)
+    if fault == "replaced":
+        (tmp_path / "hour-1").write_bytes(TRAINING_ROWS * 50)
+    elif fault == "deleted":
+        for path in tmp_path.glob("hour-*"):
+            path.unlink()
+    else:
+        for path in (tmp_path / "out").rglob("validation-*"):
+            path.unlink()
+        for name in [name for name in storage.objects if "validation" in name]:
+            del storage.objects[name]
     start_process([sys.executable, "-c", CUSTOM_WORKER], {"SPOTPS_COORDINATORS": cluster.address})
     assert cluster.run_submitter(*arguments).wait_for_exit() == 0
-    assert read_report(tmp_path / "out")["validation_example_count"] == 1600
+    report = read_report(tmp_path / "out") if output == "local" else \
+        read_json_object(storage, "/bucket/out/report.json")
+    assert report["validation_example_count"] == 1600
+    assert [*(tmp_path / "out").rglob("validation-*"),
+            *(name for name in storage.objects if "validation" in name)] == []
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError,

@@ -194,11 +194,11 @@ TEST(QualityMetricsTest, AWeightCountsAsRepeatedRows) {
   for (int weight = 0; weight < 8; ++weight) {
     const float prediction = 0.1F * (weight + 1);
     const float label = weight % 3 == 0;
-    weighted_metrics.add_example(prediction, label, weight);
-    for (int count = 0; count < weight; ++count) repeated_metrics.add_example(prediction, label);
+    weighted_metrics.add_example(weighted_metrics.score_label(prediction, label, weight));
+    for (int count = 0; count < weight; ++count)
+      repeated_metrics.add_example(repeated_metrics.score_label(prediction, label));
   }
-  for (const char* name : {"validation_log_loss", "validation_base_log_loss", "validation_auc",
-                           "validation_calibration"}) {
+  for (const char* name : {"log_loss", "base_log_loss", "auc", "calibration"}) {
     EXPECT_NEAR(weighted_metrics.convert_to_json()[name], repeated_metrics.convert_to_json()[name],
                 1e-12)
         << name;
@@ -213,9 +213,9 @@ TEST(QualityMetricsTest, DecilesHaveEveryRowUnderFractionalWeights) {
     for (int row = 0; row < kRowCount; ++row) {
       const float prediction = std::uniform_real_distribution(0.0F, 1.0F)(generator);
       const float weight = std::pow(std::uniform_real_distribution(0.0F, 1.0F)(generator), 8.0F);
-      metrics.add_example(prediction, row % 3 == 0, weight);
+      metrics.add_example(metrics.score_label(prediction, row % 3 == 0, weight));
     }
-    const protocol::Json deciles = metrics.convert_to_json()["validation_calibration_deciles"];
+    const protocol::Json deciles = metrics.convert_to_json()["calibration_deciles"];
     int row_count = 0;
     for (const protocol::Json& decile : deciles) row_count += decile["example_count"].get<int>();
     EXPECT_EQ(deciles.size(), 10U) << seed;

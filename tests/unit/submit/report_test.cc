@@ -13,34 +13,34 @@ namespace {
 
 TEST(QualityMetricsTest, MatchesTheDefinitions) {
   QualityMetrics metrics(pb::MODEL_LR);
-  metrics.add_example(0.25, 0);
-  metrics.add_example(0.5, 0);
-  metrics.add_example(0.5, 1);
-  metrics.add_example(0.875, 1);
+  metrics.add_example(metrics.score_label(0.25, 0));
+  metrics.add_example(metrics.score_label(0.5, 0));
+  metrics.add_example(metrics.score_label(0.5, 1));
+  metrics.add_example(metrics.score_label(0.875, 1));
   const protocol::Json json = metrics.convert_to_json();
-  EXPECT_NEAR(json["validation_log_loss"], -std::log(0.75 * 0.5 * 0.5 * 0.875) / 4, 1e-12);
-  EXPECT_NEAR(json["validation_base_log_loss"], std::log(2), 1e-12);
-  EXPECT_EQ(json["validation_auc"], 3.5 / 4);
-  EXPECT_EQ(json["validation_calibration"], 2.125 / 2);
+  EXPECT_NEAR(json["log_loss"], -std::log(0.75 * 0.5 * 0.5 * 0.875) / 4, 1e-12);
+  EXPECT_NEAR(json["base_log_loss"], std::log(2), 1e-12);
+  EXPECT_EQ(json["auc"], 3.5 / 4);
+  EXPECT_EQ(json["calibration"], 2.125 / 2);
 }
 
 TEST(QualityMetricsTest, HandlesCertainPredictionsAndEqualLabels) {
   QualityMetrics metrics(pb::MODEL_LR);
-  metrics.add_example(0, 0);
-  metrics.add_example(1, 0);
+  metrics.add_example(metrics.score_label(0, 0));
+  metrics.add_example(metrics.score_label(1, 0));
   const protocol::Json json = metrics.convert_to_json();
-  EXPECT_TRUE(std::isfinite(json["validation_log_loss"].get<double>()));
-  EXPECT_TRUE(json["validation_auc"].is_null());
-  EXPECT_TRUE(json["validation_calibration"].is_null());
+  EXPECT_TRUE(std::isfinite(json["log_loss"].get<double>()));
+  EXPECT_TRUE(json["auc"].is_null());
+  EXPECT_TRUE(json["calibration"].is_null());
 }
 
 TEST(QualityMetricsTest, ReportsRmseForRatings) {
   QualityMetrics metrics(pb::MODEL_MF);
-  metrics.add_example(2, 1);
-  metrics.add_example(4, 5);
+  metrics.add_example(metrics.score_label(2, 1));
+  metrics.add_example(metrics.score_label(4, 5));
   const protocol::Json json = metrics.convert_to_json();
-  EXPECT_EQ(json["validation_rmse"], 1);
-  EXPECT_EQ(json["validation_base_rmse"], 2);
+  EXPECT_EQ(json["rmse"], 1);
+  EXPECT_EQ(json["base_rmse"], 2);
 }
 
 TEST(ProgressTest, CountsExamplesAndShowsTheWaitReason) {

@@ -1,0 +1,218 @@
+#include "protocol/quality.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/hash.h"
+
+namespace spotps::protocol {
+namespace {
+
+// The narrowest bins separate any two float32 probabilities above 1e-43.
+constexpr double kBinsPerLogit = 1 << 24;
+constexpr double kMaxLogit = 100;
+constexpr uint32_t kMaxBinShift = 31;
+constexpr int kDecileCount = 10;
+
+constexpr uint64_t kSampledUnitCount = 2048;
+constexpr int kPeriodCount = 32;
+
+void reserve_labels(size_t label_count, size_t max_bin_count, QualityAccumulator::Labels& labels) {
+  while (labels.size() < label_count) labels.emplace_back(max_bin_count);
+}
+
+void add_messages(const google::protobuf::RepeatedPtrField<pb::LabelQuality>& messages,
+                  size_t max_bin_count, QualityAccumulator::Labels& labels) {
+  reserve_labels(messages.size(), max_bin_count, labels);
+  for (int index = 0; index < messages.size(); ++index) labels[index].add_message(messages[index]);
+}
+
+}  // namespace
+
+double compute_log_loss(double probability, double label) {
+  constexpr double kMinProbability = 1e-7;  // About the resolution of a float32 near 1.
+  probability = std::clamp(probability, kMinProbability, 1 - kMinProbability);
+  return (label == 0 ? 0 : -label * std::log(probability)) -
+         (label == 1 ? 0 : (1 - label) * std::log1p(-probability));
+}
+
+ScoredLabel score_binary_label(float probability, float label, float weight) {
+  const double logit = std::log(probability / (1.0 - probability));
+  const double position = (logit > -kMaxLogit ? std::min(logit, kMaxLogit) : -kMaxLogit);
+  return {probability, label, weight, static_cast<int32_t>(std::floor(position * kBinsPerLogit)),
+          compute_log_loss(probability, label)};
+}
+
+ScoredLabel score_real_label(float prediction, float label, float weight) {
+  return {prediction, label, weight, std::nullopt, std::pow(double{prediction} - label, 2)};
+}
+
+void PredictionBin::add_bin(const PredictionBin& other) {
+  example_count += other.example_count;
+  positive_weight += other.positive_weight;
+  negative_weight += other.negative_weight;
+  prediction_sum += other.prediction_sum;
+}
+
+void LabelAccumulator::add_label(const ScoredLabel& scored) {
+  if (std::isnan(scored.label)) return;
+  const double weight = scored.weight;
+  totals_.set_example_count(totals_.example_count() + 1);
+  totals_.set_weight_sum(totals_.weight_sum() + weight);
+  totals_.set_label_sum(totals_.label_sum() + weight * scored.label);
+  totals_.set_prediction_sum(totals_.prediction_sum() + weight * scored.prediction);
+  totals_.set_loss_sum(totals_.loss_sum() + weight * scored.loss);
+  if (!scored.bin_index) return;
+  add_bin(*scored.bin_index, 0,
+          {1, weight * scored.label, weight * (1 - scored.label), weight * scored.prediction});
+}
+
+void LabelAccumulator::add_message(const pb::LabelQuality& message) {
+  totals_.set_example_count(totals_.example_count() + message.example_count());
+  totals_.set_weight_sum(totals_.weight_sum() + message.weight_sum());
+  totals_.set_label_sum(totals_.label_sum() + message.label_sum());
+  totals_.set_prediction_sum(totals_.prediction_sum() + message.prediction_sum());
+  totals_.set_loss_sum(totals_.loss_sum() + message.loss_sum());
+  const int bin_count =
+      std::min({message.bin_index_steps_size(), message.bin_example_counts_size(),
+                message.bin_positive_weights_size(), message.bin_negative_weights_size(),
+                message.bin_prediction_sums_size()});
+  uint32_t bin_index = 0;
+  for (int index = 0; index < bin_count; ++index) {
+    bin_index += static_cast<uint32_t>(message.bin_index_steps(index));
+    add_bin(static_cast<int32_t>(bin_index), std::min(message.bin_shift(), kMaxBinShift),
+            {message.bin_example_counts(index), message.bin_positive_weights(index),
+             message.bin_negative_weights(index), message.bin_prediction_sums(index)});
+  }
+}
+
+void LabelAccumulator::add_bin(int32_t index, uint32_t shift, const PredictionBin& bin) {
+  while (totals_.bin_shift() < shift) widen_bins();
+  bins_[index >> (totals_.bin_shift() - shift)].add_bin(bin);
+  while (bins_.size() > max_bin_count_) widen_bins();
+}
+
+// A new bin is the sum of at most two, so the order of the map does not affect it.
+void LabelAccumulator::widen_bins() {
+  absl::flat_hash_map<int32_t, PredictionBin> bins;
+  bins.reserve(bins_.size());
+  for (const auto& [index, bin] : bins_) bins[index >> 1].add_bin(bin);
+  bins_ = std::move(bins);
+  totals_.set_bin_shift(totals_.bin_shift() + 1);
+}
+
+std::vector<std::pair<int32_t, PredictionBin>> LabelAccumulator::list_bins() const {
+  std::vector<std::pair<int32_t, PredictionBin>> bins(bins_.begin(), bins_.end());
+  std::ranges::sort(bins, {}, &std::pair<int32_t, PredictionBin>::first);
+  return bins;
+}
+
+pb::LabelQuality LabelAccumulator::make_message() const {
+  pb::LabelQuality message = totals_;
+  int64_t previous_index = 0;
+  for (const auto& [index, bin] : list_bins()) {
+    message.add_bin_index_steps(index - std::exchange(previous_index, index));
+    message.add_bin_example_counts(bin.example_count);
+    message.add_bin_positive_weights(static_cast<float>(bin.positive_weight));
+    message.add_bin_negative_weights(static_cast<float>(bin.negative_weight));
+    message.add_bin_prediction_sums(static_cast<float>(bin.prediction_sum));
+  }
+  return message;
+}
+
+pb::QualityFigures LabelAccumulator::compute_figures() const {
+  pb::QualityFigures figures;
+  figures.set_example_count(totals_.example_count());
+  if (bins_.empty() || totals_.weight_sum() == 0) return figures;
+  figures.set_log_loss(totals_.loss_sum() / totals_.weight_sum());
+  if (totals_.label_sum() > 0)
+    figures.set_calibration(totals_.prediction_sum() / totals_.label_sum());
+  PredictionBin lower_bins;
+  double ordered_pair_weight = 0;
+  for (const auto& [index, bin] : list_bins()) {
+    ordered_pair_weight +=
+        bin.positive_weight * (lower_bins.negative_weight + bin.negative_weight / 2);
+    lower_bins.add_bin(bin);
+  }
+  const double pair_weight = lower_bins.positive_weight * lower_bins.negative_weight;
+  if (pair_weight > 0) figures.set_auc(ordered_pair_weight / pair_weight);
+  return figures;
+}
+
+// Each group has at least half of a decile's weight.
+std::vector<PredictionBin> LabelAccumulator::list_deciles() const {
+  const double decile_weight = totals_.weight_sum() / kDecileCount;
+  std::vector<PredictionBin> groups(1);
+  double cumulative_weight = 0;
+  double end_weight = decile_weight;
+  for (const auto& [index, bin] : list_bins()) {
+    groups.back().add_bin(bin);
+    cumulative_weight += bin.get_weight();
+    const double remaining_weight = totals_.weight_sum() - cumulative_weight;
+    if (cumulative_weight < end_weight || remaining_weight < decile_weight / 2) continue;
+    groups.emplace_back();
+    end_weight = (std::round(cumulative_weight / decile_weight) + 1) * decile_weight;
+  }
+  return groups;
+}
+
+void QualityAccumulator::add_row(std::span<const ScoredLabel> labels, const std::string* slice) {
+  const auto add_labels = [&](size_t max_bin_count, Labels& accumulators) {
+    reserve_labels(labels.size(), max_bin_count, accumulators);
+    for (size_t index = 0; index < labels.size(); ++index)
+      accumulators[index].add_label(labels[index]);
+  };
+  add_labels(resolution_.bin_count, labels_);
+  if (slice != nullptr) add_labels(resolution_.slice_bin_count, slices_[*slice]);
+}
+
+void QualityAccumulator::add_message(const pb::Quality& message) {
+  add_messages(message.labels(), resolution_.bin_count, labels_);
+  for (const pb::SliceQuality& slice : message.slices()) {
+    add_messages(slice.labels(), resolution_.slice_bin_count, slices_[slice.value()]);
+  }
+}
+
+pb::Quality QualityAccumulator::make_message() const {
+  pb::Quality message;
+  for (const LabelAccumulator& label : labels_) *message.add_labels() = label.make_message();
+  for (const auto& [value, labels] : slices_) {
+    pb::SliceQuality& slice = *message.add_slices();
+    slice.set_value(value);
+    for (const LabelAccumulator& label : labels) *slice.add_labels() = label.make_message();
+  }
+  return message;
+}
+
+void add_logged_quality(const pb::Quality& added, pb::Quality& totals) {
+  QualityAccumulator sum(kLoggedResolution);
+  sum.add_message(totals);
+  sum.add_message(added);
+  totals = sum.make_message();
+}
+
+bool is_quality_sampled(uint64_t unit_index, uint64_t job_unit_count) {
+  return base::mix64(unit_index) % std::max<uint64_t>(job_unit_count, 1) < kSampledUnitCount;
+}
+
+void update_progressive_quality(const pb::Quality& added, double progress_fraction,
+                                pb::ProgressiveQuality& progressive) {
+  const auto period_index = static_cast<uint64_t>(progress_fraction * kPeriodCount);
+  if (period_index != progressive.period_index()) {
+    progressive.set_period_index(period_index);
+    *progressive.mutable_previous_period() = progressive.current_period();
+    progressive.clear_current_period();
+  }
+  add_logged_quality(added, *progressive.mutable_total());
+  add_logged_quality(added, *progressive.mutable_current_period());
+}
+
+void append_figures(std::initializer_list<const pb::Quality*> parts,
+                    google::protobuf::RepeatedPtrField<pb::QualityFigures>& figures) {
+  QualityAccumulator::Labels labels;
+  for (const pb::Quality* part : parts)
+    add_messages(part->labels(), kLoggedResolution.bin_count, labels);
+  for (const LabelAccumulator& label : labels) *figures.Add() = label.compute_figures();
+}
+
+}  // namespace spotps::protocol
