@@ -5,6 +5,7 @@
 #include "binding_support.h"
 #include "data/features/time_text.h"
 #include "models/store/stored_model.h"
+#include "spotps/featurizer.h"
 
 namespace spotps {
 namespace {
@@ -91,38 +92,55 @@ class RowConverter {
   std::deque<std::vector<Predictor::Value>> lists_;
 };
 
-Array<float> predict_rows(const Predictor& predictor, const py::list& dictionaries,
-                          py::function convert_other) {
+template <typename Function>
+auto call_with_rows(const py::list& dictionaries, py::function convert_other, Function function) {
   RowConverter converter(std::move(convert_other));
   std::vector<Predictor::Row> rows;
   rows.reserve(dictionaries.size());
   for (const py::handle cells : dictionaries) {
     rows.push_back(converter.convert_row(py::reinterpret_borrow<py::object>(cells)));
   }
-  const std::vector<float> predictions =
-      unwrap_result(call_without_gil([&] { return predictor.predict(rows); }));
-  return make_array<float>(predictions);
+  return unwrap_result(call_without_gil([&] { return function(rows); }));
+}
+
+Array<float> predict_rows(const Predictor& predictor, const py::list& dictionaries,
+                          py::function convert_other) {
+  return make_array<float>(
+      call_with_rows(dictionaries, std::move(convert_other),
+                     [&](const auto& rows) { return predictor.predict(rows); }));
+}
+
+std::shared_ptr<Examples> encode_rows(const Featurizer& featurizer, const py::list& dictionaries,
+                                      py::function convert_other) {
+  return std::make_shared<Examples>(
+      call_with_rows(dictionaries, std::move(convert_other),
+                     [&](const auto& rows) { return featurizer.encode(rows); }));
+}
+
+// Binds what Predictor and Featurizer have in common.
+template <typename Reader>
+py::class_<Reader> bind_row_reader(py::module_& module, const char* name) {
+  return py::class_<Reader>(module, name)
+      .def(py::init([](const models::StoredModel& model, const std::string& location) {
+        return unwrap_result(call_without_gil([&] { return Reader::open(model, location); }));
+      }))
+      .def("list_columns",
+           [](const Reader& reader) {
+             return decode_names(reader.list_columns(), "surrogateescape");
+           })
+      .def("list_duration_units", [](const Reader& reader) {
+        py::list units;
+        for (const std::string& column : reader.list_columns())
+          units.append(reader.get_duration_unit(column).count());
+        return units;
+      });
 }
 
 }  // namespace
 
 void bind_predictor(py::module_& module) {
-  py::class_<Predictor>(module, "Predictor")
-      .def(py::init([](const models::StoredModel& model, const std::string& location) {
-        return unwrap_result(call_without_gil([&] { return Predictor::open(model, location); }));
-      }))
-      .def("list_columns",
-           [](const Predictor& predictor) {
-             return decode_names(predictor.list_columns(), "surrogateescape");
-           })
-      .def("list_duration_units",
-           [](const Predictor& predictor) {
-             py::list units;
-             for (const std::string& name : predictor.list_columns())
-               units.append(predictor.get_duration_unit(name).count());
-             return units;
-           })
-      .def("predict", &predict_rows);
+  bind_row_reader<Predictor>(module, "Predictor").def("predict", &predict_rows);
+  bind_row_reader<Featurizer>(module, "Featurizer").def("encode", &encode_rows);
   // Version 2 gives the text of a Parquet value. The encoder applies the model's version to it.
   module.def("normalize_time", [](std::string_view text) {
     std::string buffer;

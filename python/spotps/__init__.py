@@ -6,12 +6,12 @@ from spotps.errors import Error, JobEnded, UnknownOutcome
 from spotps.examples import Examples, read_examples
 from spotps.job_info import JobInfo, TableInfo
 from spotps.model import Model, ModelTable, load_model
-from spotps.predictor import Predictor
+from spotps.predictor import Featurizer, Predictor
 from spotps.unit import PendingPull, PendingPush, Unit
 from spotps.worker import Worker
 
 __all__ = [
-    "Error", "Examples", "Job", "JobEnded", "JobInfo", "LocalCluster", "Model", "ModelTable",
-    "PendingPull", "PendingPush", "Predictor", "Table", "TableInfo", "Unit", "UnknownOutcome",
-    "Worker", "__version__", "load_model", "read_examples", "submit_job",
+    "Error", "Examples", "Featurizer", "Job", "JobEnded", "JobInfo", "LocalCluster", "Model",
+    "ModelTable", "PendingPull", "PendingPush", "Predictor", "Table", "TableInfo", "Unit",
+    "UnknownOutcome", "Worker", "__version__", "load_model", "read_examples", "submit_job",
 ]

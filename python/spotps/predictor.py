@@ -1,4 +1,4 @@
-"""Scores rows of raw values with an exported model."""
+"""Scores or encodes rows of raw values with an exported model."""
 
 from __future__ import annotations
 
@@ -7,13 +7,16 @@ import decimal
 import os
 import uuid
 from collections.abc import Iterable, Mapping
-from typing import Any
+from typing import Any, Generic, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from spotps import _native
+from spotps.examples import Examples
 from spotps.model import Model
+
+NativeReader = TypeVar("NativeReader", _native.Predictor, _native.Featurizer)
 
 
 class DecimalText(str):
@@ -71,25 +74,33 @@ def convert_scalar(value: Any) -> Any:
     raise TypeError(f"value is {value!r}; expected text, a number, a boolean, None or a list")
 
 
-class Predictor:
-    """Scores rows with a built-in model, as `spotps predict` scores a file. Thread-safe.
+def list_rows(rows: Iterable[Mapping[Any, Any]]) -> list[Mapping[Any, Any]]:
+    row_list = list(rows)
+    for index, row in enumerate(row_list):
+        if not isinstance(row, (dict, Mapping)):
+            raise TypeError(f"row {index} is {row!r}; expected rows to be a list of dicts")
+    return row_list
 
-    It holds a private copy of the model, and so does its pickle.
-    """
+
+class RowReader(Generic[NativeReader]):
+    """Reads rows of raw values by a model's schema. It and its pickle hold a copy of the model."""
+
+    _native_class: type[NativeReader]
 
     def __init__(self, model: str | os.PathLike[str] | Model) -> None:
         self._model = model if isinstance(model, Model) else Model(model)
-        self._predictor = _native.Predictor(self._model._stored_model, str(self._model.directory))
+        self._reader: NativeReader = self._native_class(self._model._stored_model,
+                                                        str(self._model.directory))
         self._lowercase_columns = {name.lower() for name in self.columns}
         self._duration_units = {name.lower(): unit_ns for name, unit_ns
-                                in zip(self.columns, self._predictor.list_duration_units())}
+                                in zip(self.columns, self._reader.list_duration_units())}
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in vars(self).items() if name != "_predictor"}
+        return {name: value for name, value in vars(self).items() if name != "_reader"}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state)
-        Predictor.__init__(self, self._model)
+        RowReader.__init__(self, self._model)
 
     @property
     def columns(self) -> list[str]:
@@ -97,20 +108,7 @@ class Predictor:
 
         Bytes that are not UTF-8 are escaped as by the error handler "surrogateescape".
         """
-        return self._predictor.list_columns()
-
-    def predict(self, rows: Iterable[Mapping[Any, Any]]) -> NDArray[np.float32]:
-        """Returns a probability, or for mf a rating, for each row.
-
-        A row maps column names, or LIBSVM indexes, to raw values; a struct is a dict. An omitted
-        column is null, and a column that the model lacks is ignored. A row with both may have a
-        misspelled name, and raises ValueError, as does a value that does not fit its column.
-        """
-        row_list = list(rows)
-        for index, row in enumerate(row_list):
-            if not isinstance(row, (dict, Mapping)):
-                raise TypeError(f"row {index} is {row!r}; expected rows to be a list of dicts")
-        return self._predictor.predict(row_list, self._flatten_value)
+        return self._reader.list_columns()
 
     def _flatten_value(self, name: str, value: Any) -> dict[str, Any]:
         """Returns a scalar or a flat list of scalars for each column that value fills."""
@@ -130,3 +128,28 @@ class Predictor:
         else:
             cells[name] = convert_scalar(value)
         return cells or {name: None}
+
+
+class Predictor(RowReader[_native.Predictor]):
+    """Scores rows with a built-in model, as `spotps predict` scores a file. Thread-safe."""
+
+    _native_class = _native.Predictor
+
+    def predict(self, rows: Iterable[Mapping[Any, Any]]) -> NDArray[np.float32]:
+        """Returns a probability, or for mf a rating, for each row.
+
+        A row maps column names, or LIBSVM indexes, to raw values; a struct is a dict. An omitted
+        column is null, and a column that the model lacks is ignored. A row with both may have a
+        misspelled name, and raises ValueError, as does a value that does not fit its column.
+        """
+        return self._reader.predict(list_rows(rows), self._flatten_value)
+
+
+class Featurizer(RowReader[_native.Featurizer]):
+    """Turns rows into the Examples that the model's job would have read from them. Thread-safe."""
+
+    _native_class = _native.Featurizer
+
+    def encode(self, rows: Iterable[Mapping[Any, Any]]) -> Examples:
+        """Takes rows as Predictor.predict does. Every label is 0, and every weight 1."""
+        return Examples(self._reader.encode(list_rows(rows), self._flatten_value))

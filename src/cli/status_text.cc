@@ -220,6 +220,12 @@ std::string format_status_text(const pb::JobStatus& status, bool lists_all_worke
   } else {
     add_job_rows(status, summary);
   }
+  std::string heading = "Queue";
+  for (const pb::QueuedJob& job : status.queued_jobs()) {
+    summary.push_back(
+        {std::exchange(heading, ""),
+         fmt::format("{}, for {}", job.output(), base::format_seconds(job.waited_seconds()))});
+  }
   add_resource_rows(status, summary);
   summary.push_back(
       {"Coordinator", fmt::format("{}, term {}, log index {}; {} of {} live",

@@ -13,6 +13,7 @@
 #include "submit/job_errors.h"
 #include "submit/publication/job_output.h"
 #include "submit/publication/mount_watchdog.h"
+#include "submit/queue_ticket.h"
 #include "submit/resume/job_resume.h"
 #include "submit/resume/model_identity.h"
 #include "submit/run_job.h"
@@ -27,6 +28,7 @@ struct SubmitOptions {
   ConnectionOptions connection;
   submit::JobOptions job;
   submit::RunOptions run;
+  bool waits_in_queue = false;
   double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
 };
 
@@ -86,14 +88,25 @@ Status submit_job(const SubmitOptions& options) {
   if (has_model) return submit::confirm_published_model(run).status();
   run.scratch_directory = run.output_directory + "/converted-input";
   bool has_ended = false;
+  std::optional<submit::QueueTicket> ticket;
+  if (options.waits_in_queue && run.job_id == 0) ticket.emplace(run);
   run.on_status = [&](const pb::JobStatus& status) {
     watchdog.reset();  // The training needs no output, and the export has its own watchdog.
     has_ended = !protocol::is_unfinished(status.phase());
+    ticket.reset();
+  };
+  const auto may_resume = [&](const pb::JobReply& job) {
+    const Status status = resume_spec({options.job, run, run.scratch_directory}, job).status();
+    return status.code() != submit::kOtherJobUnfinished;
   };
   Status status;
+  // A command without --queue may take the cluster during the planning.
   do {
-    ASSIGN_OR_RETURN(const pb::JobSpec spec, make_spec({options.job, run, run.scratch_directory}));
-    status = submit::run_job(run, spec);
+    if (ticket) RETURN_IF_ERROR(ticket->wait_for_turn(may_resume));
+    const Result<pb::JobSpec> spec = make_spec({options.job, run, run.scratch_directory});
+    if (!spec.ok() && !(ticket && spec.status().code() == submit::kOtherJobUnfinished))
+      return spec.status();
+    status = spec.ok() ? submit::run_job(run, *spec) : Status(submit::kPlanOutdated, "");
   } while (status.code() == submit::kPlanOutdated);
   if (status.ok() || has_ended) {
     RETURN_IF_ERROR(base::get_posix_file_system().remove_path(run.scratch_directory));
@@ -115,6 +128,9 @@ void add_submit_command(CLI::App& app) {
                   "Give up after this long without a coordinator or a store; the job is kept")
       ->capture_default_str()
       ->check(make_number_validator(0.1));
+  command.add_flag(
+      "--queue", options->waits_in_queue,
+      "If the cluster has another job, wait in order of arrival instead of exiting with 6");
   set_command_action(command, [options] {
     retain_whole_heap();
     return submit_job(*options);

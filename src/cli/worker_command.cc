@@ -1,5 +1,9 @@
+#include <spdlog/spdlog.h>
+
 #include <atomic>
+#include <csignal>
 #include <memory>
+#include <thread>
 
 #include "base/background_threads.h"
 #include "cli/command.h"
@@ -24,8 +28,42 @@ struct WorkerArguments {
   std::optional<uint32_t> compute_time_ms;
   uint32_t input_memory_mib = 0;
   int spot_notice_exit_status = 0;
+  bool stays = false;
   uint32_t coordinator_timeout_ms = static_cast<uint32_t>(worker.coordinator_timeout.count());
 };
+
+// A worker calls the program's handler as well as its own.
+std::atomic<bool> has_sigterm = false;
+
+// Returns only after a drain, or an error that the next job would not change.
+Status serve_jobs(WorkerOptions options, const std::atomic<bool>& has_spot_notice) {
+  constexpr auto kRejoinDelay = std::chrono::milliseconds(500);
+  std::signal(SIGTERM, [](int) { has_sigterm = true; });
+  // A signal may arrive before the new worker watches for it.
+  std::atomic<bool> is_joining = true;
+  options.check_interrupt = [&] {
+    return is_joining && has_sigterm ? Status(ErrorCode::kAborted, "interrupted") : Status();
+  };
+  std::string previous_error;
+  for (; !has_sigterm && !has_spot_notice; std::this_thread::sleep_for(kRejoinDelay)) {
+    is_joining = true;
+    Result<Worker> worker = Worker::connect(options);
+    is_joining = false;
+    if (worker.ok() && has_sigterm) worker->drain();
+    Status status =
+        worker.ok() ? models::run_builtin_worker(*worker, options.core_count) : worker.status();
+    if (status.ok() || status.code() == ErrorCode::kAborted) continue;
+    // That code means that the job has failed, or is paused or cancelled.
+    if (status.code() != ErrorCode::kFailedPrecondition ||
+        (worker.ok() && worker->get_job().model == "custom")) {
+      return status;
+    }
+    if (std::exchange(previous_error, status.message()) != status.message()) {
+      spdlog::warn("{}; waiting for a job", status.message());
+    }
+  }
+  return {};
+}
 
 Status run_worker(const WorkerArguments& arguments, std::atomic<bool>& has_spot_notice) {
   WorkerOptions options = arguments.worker;
@@ -41,6 +79,7 @@ Status run_worker(const WorkerArguments& arguments, std::atomic<bool>& has_spot_
   options.input_memory_bytes = uint64_t{arguments.input_memory_mib} << 20;
   options.pipeline_depth = models::get_builtin_pipeline_depth(thread_count);
   options.network_thread_count = std::max(thread_count / kThreadsPerNetworkThread, 1U);
+  if (arguments.stays) return serve_jobs(options, has_spot_notice);
   while (true) {
     Result<Worker> worker = Worker::connect(options);
     if (!worker.ok()) {
@@ -76,6 +115,8 @@ void add_worker_command(CLI::App& app) {
           "--input-memory-mib", arguments->input_memory_mib,
           "Memory for fetched and prepared input (default: half of what the process may use)")
       ->check(CLI::Range(kMinInputMemoryMib, kMaxInputMemoryMib));
+  command.add_flag("--stay", arguments->stays,
+                   "When the job ends, wait for the next instead of exiting");
   command.add_option("--compute-time-ms", arguments->compute_time_ms,
                      "Idle time added to each unit, to emulate a heavy model (default: the job's)");
   command

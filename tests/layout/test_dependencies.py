@@ -29,7 +29,8 @@ DEPENDENCIES = {
 # These implement or extend the public API in include/, whose namespace is spotps itself.
 PUBLIC_API_FILES = {"base/errors.cc", "base/errors.h", "client/runtime/unit.cc",
                     "client/runtime/worker.cc", "models/custom/unit_input.cc",
-                    "models/custom/field_names.cc", "models/serving/public_predictor.cc"}
+                    "models/custom/field_names.cc", "models/serving/public_predictor.cc",
+                    "models/serving/public_featurizer.cc"}
 INCLUDE_PATTERN = re.compile(r'^(?:#include|import) ["<]([\w.]+)/', re.MULTILINE)
 NAMESPACE_PATTERN = re.compile(r"^namespace (spotps[\w:]*) \{", re.MULTILINE)
 

@@ -15,6 +15,9 @@ void OperatorService::handle_request(net::ConnectionId connection, const pb::Mes
     auto send_status = [this, connection, reply = protocol::make_reply(request),
                         is_detailed = request.status_request().detailed()]() mutable {
       *reply.mutable_status_reply() = callbacks_.get_status(is_detailed);
+      for (pb::QueuedJob& job : queue_.list_jobs(context_.get_running_time())) {
+        *reply.mutable_status_reply()->add_queued_jobs() = std::move(job);
+      }
       send_reply(connection, reply);
     };
     // While etcd is unavailable a plain status is still sent, and says so.
@@ -25,6 +28,8 @@ void OperatorService::handle_request(net::ConnectionId connection, const pb::Mes
     send_status();
   } else if (request.has_submit_request()) {
     submit_job(connection, request);
+  } else if (request.job_request().has_queued_job()) {
+    answer_queued_job(connection, request);
   } else if (request.has_history_request()) {
     send_history(connection, request);
   } else if (request.has_control_request()) {
@@ -63,6 +68,14 @@ void OperatorService::submit_job(net::ConnectionId connection, const pb::Message
                  spec.partition_count(), spec.clock_count());
   }
   reply_when_durable(connection, request, {});
+}
+
+void OperatorService::answer_queued_job(net::ConnectionId connection, const pb::Message& request) {
+  const pb::QueuedJob& job = request.job_request().queued_job();
+  pb::Message reply = protocol::make_reply(request);
+  reply.mutable_job_reply()->set_queue_position(queue_.renew_job(job, context_.get_running_time()));
+  if (request.job_request().leaves_queue()) queue_.remove_job(job.ticket());
+  send_reply(connection, reply);
 }
 
 Status OperatorService::control_job(uint64_t job_id, const pb::ControlRequest& request) {

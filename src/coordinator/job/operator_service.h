@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/callback_guard.h"
+#include "coordinator/job/job_queue.h"
 #include "coordinator/log/log_writer.h"
 #include "protocol/messages.pb.h"
 
@@ -23,6 +24,7 @@ class OperatorService {
 
  private:
   void submit_job(net::ConnectionId connection, const pb::Message& request);
+  void answer_queued_job(net::ConnectionId connection, const pb::Message& request);
   Status control_job(uint64_t job_id, const pb::ControlRequest& request);
   Status resume_job(const pb::ControlRequest& request);
   void start_publishing();
@@ -37,6 +39,7 @@ class OperatorService {
   CoordinatorContext& context_;
   LogWriter& log_;
   const Callbacks callbacks_;
+  JobQueue queue_{context_.get_running_time()};
   CallbackGuard guard_;
 };
 
