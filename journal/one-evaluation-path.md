@@ -42,5 +42,9 @@ An attempt counts if its first unit is sampled, which gives every row the same c
 | Keep it on the servers | Doubles their memory |
 | **Repeat the validation clocks, and answer their pulls from the worker's copy of the model** | Chosen. A worker's program does not change. |
 
+The first version did that in every warm start, and failed a test of 0.4.0's promise that validation units read the final model. A program that
+saves its validation predictions would have mixed two models without an error. The repeated clocks therefore need `--max-regression`, or a model whose job called
+`set_predictions`, which no such program does.
+
 The costs: the model may have at most 1 GiB, and the comparison is of two means. Its margin is 6 x sqrt(constant's loss / rows), which is 0.012 for
 100,000 rows at a loss of 0.4, so it catches a ruined model and not a slightly worse one.

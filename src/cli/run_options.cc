@@ -82,6 +82,7 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
           "--max-regression", limits.max_regression,
           "Reject a model that loses a larger share of --init-model's gain on --validation; "
           "inf also skips the check of the labels")
+      ->each([&limits](const std::string&) { limits.has_given_max_regression = true; })
       ->check(make_number_validator(0) | CLI::IsMember({"inf"}).description(""))
       ->capture_default_str()
       ->group(kGroup);

@@ -108,6 +108,7 @@ void emit_column(YAML::Emitter& out, const data::Column& column, const pb::Infer
   if (!column.is_list || column.type != ColumnType::kCategorical) {
     emit_choice(out, column.is_list ? "elements" : "type", kValueTypes, column.type);
   }
+  if (!column.table.empty()) emit_name(out << "table", column.table);
   if (column.is_inferred) out << "mantissa_bits" << inferred.mantissa_bit_count();
   if (column.type == ColumnType::kCategorical) {
     if (!inferred.true_text().empty()) {
@@ -307,6 +308,7 @@ class SchemaParser {
     ColumnType type = ColumnType::kCategorical;
     bool is_list = false;
     bool is_optional = false;
+    std::string table;
     pb::InferredColumn inferred;
     pb::ColumnProfile profile;
   };
@@ -332,14 +334,19 @@ class SchemaParser {
       (column.inferred.*rule.set_value)(is_set);
       return {};
     }
+    if (entry.key == "table") {
+      ASSIGN_OR_RETURN(column.table, parse_text(entry));
+      return column.table.empty() ? make_value_error(entry, "expected a name") : Status();
+    }
     if (entry.key == "float32") {
       ASSIGN_OR_RETURN(const bool has_floats, parse_choice(entry, kBooleans));
       column.profile.set_has_large_floats(has_floats);
       return {};
     }
     if (entry.key != "true_text") {
-      return make_key_error(entry, fmt::format("optional, duration_unit, true_text, float32, {}",
-                                               fmt::join(keys, ", ")));
+      return make_key_error(entry,
+                            fmt::format("optional, table, duration_unit, true_text, float32, {}",
+                                        fmt::join(keys, ", ")));
     }
     ASSIGN_OR_RETURN(const std::string text, parse_text(entry));
     const data::BooleanSpelling* spelling = data::find_boolean_spelling(text);
@@ -352,7 +359,6 @@ class SchemaParser {
 
   Status parse_attribute(const Entry& entry, DeclaredColumn& column) const {
     if (entry.key == "type") return parse_column_type(entry, column);
-    if (entry.key == "table") return make_value_error(entry, "shared tables are not supported");
     if (column.type == ColumnType::kIgnored) return make_key_error(entry, "only type");
     if (entry.key == "optional") {
       ASSIGN_OR_RETURN(column.is_optional, parse_choice(entry, kBooleans));
@@ -401,6 +407,11 @@ class SchemaParser {
     if (column.type == ColumnType::kIgnored) return schema_.add_unused_columns(name);
     *(column.is_optional ? schema_.add_optional_columns() : schema_.add_feature_columns()) = name;
     feature_names_.insert(name);
+    if (!column.table.empty()) {
+      pb::ColumnTable& shared = *schema_.add_column_tables();
+      shared.set_name(name);
+      shared.set_table(column.table);
+    }
     if (column.is_list) schema_.add_list_columns(name);
     if (column.type == ColumnType::kReal) schema_.add_real_columns(name);
     if (column.inferred.ByteSizeLong() > 0) {

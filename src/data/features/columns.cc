@@ -122,6 +122,11 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
     column.is_list = true;
     column.splits_numpy_arrays = schema.reading_version() >= 3;
   }
+  for (const pb::ColumnTable& shared : schema.column_tables()) {
+    Column& column = table.get_column(shared.name());
+    column.table = convert_to_lowercase(shared.table());
+    column.seed = base::hash_bytes(column.table);
+  }
   table.get_column(schema.weight_column()).type = ColumnType::kWeight;
   table.set_types(schema.ignored_columns(), ColumnType::kIgnored);
   table.set_types(schema.unused_columns(), ColumnType::kIgnored);

@@ -49,6 +49,7 @@ struct Column {
   uint32_t integer_bit_count = 0;
   uint32_t duration_unit_ns = 0;
   std::string unused_separators = {};
+  std::string table = {};  // In lowercase. If set, seed is its hash.
 
   bool is_feature() const { return type > ColumnType::kIgnored; }
   bool has_value_checks() const { return integer_bit_count > 0 || !unused_separators.empty(); }

@@ -496,6 +496,10 @@ Status FeatureEncoder::add_cross(const Cross& cross, BatchBuilder& builder) {
                         quote_text(columns_[index].name), combinations_.size() * factors.size(),
                         kMaxCrossFeatureCount);
     }
+    // Columns of one table have the same keys, but not in a cross.
+    const Column& column = columns_[index];
+    const uint64_t salt =
+        column.table.empty() ? 0 : base::hash_bytes(convert_to_lowercase(column.name));
     features_.clear();
     for (const Feature& combination : combinations_) {
       for (const Feature& factor : factors) {
@@ -506,7 +510,7 @@ Status FeatureEncoder::add_cross(const Cross& cross, BatchBuilder& builder) {
               "the cross with column {} has the value {}; the largest magnitude is {}",
               quote_text(columns_[index].name), value, kMaxFeatureValue);
         }
-        features_.push_back({combination.key + base::mix64(factor.key), value});
+        features_.push_back({combination.key + base::mix64(factor.key ^ salt), value});
       }
     }
     combinations_.swap(features_);

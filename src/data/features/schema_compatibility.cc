@@ -45,7 +45,8 @@ std::string describe_type(const Column& column) {
   if (column.bucket_shift != kBucketShift) {
     text += fmt::format(" with {} mantissa bits", kMantissaBitCount - column.bucket_shift);
   }
-  return column.is_list ? text + " list" : text;
+  if (column.is_list) text += " list";
+  return column.table.empty() ? text : text + " of table " + quote_text(column.table);
 }
 
 // Returns each option's values; none if it is unset.
@@ -146,6 +147,7 @@ pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
   const auto has_dropped_name = [&](const auto& column) { return is_dropped(column.name()); };
   remove_elements(*schema.mutable_inferred_columns(), has_dropped_name);
   remove_elements(*schema.mutable_alphabets(), has_dropped_name);
+  remove_elements(*schema.mutable_column_tables(), has_dropped_name);
   remove_elements(*schema.mutable_profiles(), has_dropped_name);
   const std::vector<std::string> field_names = list_field_names(model_schema);
   schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());

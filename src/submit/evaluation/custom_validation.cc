@@ -15,6 +15,11 @@
 #include "submit/planning/job_settings.h"
 
 namespace spotps::submit {
+namespace {
+
+constexpr const char* kPredictionsSetting = "reports-predictions";
+
+}  // namespace
 
 Status check_validation_rows(const pb::Manifest& manifest) {
   if (manifest.schema().kept_columns().empty()) return data::check_rows(manifest);
@@ -55,7 +60,21 @@ Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec) {
   return {};
 }
 
-void add_init_model_clocks(const pb::ModelMetadata& metadata, pb::JobSpec& spec) {
+void store_prediction_use(const pb::JobStatus& status, pb::ModelMetadata& metadata) {
+  if (metadata.model_settings().kind() == pb::MODEL_CUSTOM &&
+      !(status.progressive_quality().empty() && status.validation_quality().empty())) {
+    (*metadata.mutable_job_settings())[kPredictionsSetting] = "true";
+  }
+}
+
+void add_init_model_clocks(const pb::ModelMetadata& metadata, bool is_requested,
+                           pb::JobSpec& spec) {
+  if (!is_requested && !metadata.job_settings().contains(kPredictionsSetting)) {
+    spdlog::info(
+        "the model will not be compared with --init-model, whose job did not call set_predictions; "
+        "--max-regression requests it");
+    return;
+  }
   constexpr uint64_t kMaxModelSize = 1 << 30;
   uint64_t byte_count = 0;
   for (const pb::ModelTable& table : metadata.tables()) {

@@ -17,8 +17,12 @@ Status check_validation_rows(const pb::Manifest& manifest);
 Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec);
 
 // Doubles them, so that the workers score the same rows with the model of metadata too, if each can
-// afford a copy of it.
-void add_init_model_clocks(const pb::ModelMetadata& metadata, pb::JobSpec& spec);
+// afford a copy of it. A program from before set_predictions expects every validation unit to read
+// the final model, so that needs is_requested unless the model's job has called set_predictions.
+void add_init_model_clocks(const pb::ModelMetadata& metadata, bool is_requested, pb::JobSpec& spec);
+
+// Records in a custom model whether its job has called set_predictions.
+void store_prediction_use(const pb::JobStatus& status, pb::ModelMetadata& metadata);
 
 // Returns the fields of describe_quality and `loss`; none if the workers have reported no loss.
 // Unless every unit has reported predictions, a loss of binary labels is taken to be the log-loss.

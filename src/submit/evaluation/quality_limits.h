@@ -11,6 +11,7 @@ struct QualityLimits {
   double max_loss_growth = 3;                   // The final training loss over the initial one.
   // The share of the warm-start model's gain over the constant that may be lost on --validation.
   double max_regression = 0.1;
+  bool has_given_max_regression = false;
   bool publishes_inconclusive = false;  // If uneven row weights keep the gate from judging.
 };
 

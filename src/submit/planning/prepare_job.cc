@@ -35,7 +35,7 @@ Status add_warm_start(const RunOptions& options, pb::JobSpec& spec) {
     spec.set_init_model_location(resolve_links(model_directory));
   }
   if (spec.validation_clock_count() > 0 && compares_with_initial_model(options, spec)) {
-    add_init_model_clocks(metadata, spec);
+    add_init_model_clocks(metadata, options.quality_limits.has_given_max_regression, spec);
   }
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
   models::include_libffm_fields(metadata.model_settings().field_count(), workload);

@@ -10,6 +10,7 @@
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/workload_packing.h"
+#include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/quality_gate.h"
 #include "submit/evaluation/validation_copy.h"
 #include "submit/export/commit_history.h"
@@ -114,6 +115,7 @@ class ResultWriter {
     if (!spec.legacy_tables().empty())
       remove_legacy_rate_settings(*metadata.mutable_job_settings());
     models::store_detected_label_type(workload_, metadata);
+    store_prediction_use(status, metadata);
     store_model_identity(options_.command_identity, spec, metadata);
     metadata.set_shard_count(job_.shard_map().shards_size());
     metadata.mutable_tables()->Assign(tables->begin(), tables->end());

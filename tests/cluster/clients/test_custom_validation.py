@@ -69,3 +69,29 @@ def test_read_examples_uses_the_label_type_of_the_model(tmp_path, labels, argume
                               [*arguments, "--unit-size=60"])
     (examples,) = spotps.read_examples(write_ratings(tmp_path / "test.csv", [-1, 0, 1]), model)
     assert examples.labels.tolist() == [-1, 0, 1]
+
+
+@pytest.mark.parametrize("arguments, expected_losses",
+                         [([], {2}), (["--max-regression=0.1"], {1, 2})])
+def test_program_without_predictions_scores_its_init_model_on_request(tmp_path, arguments,
+                                                                      expected_losses):
+    path = write_ratings(tmp_path / "ratings.csv", np.arange(100) % 5)
+    losses = set()
+
+    def report_night(unit):
+        if unit.is_validation:
+            night = int(unit.pull("rows", [0])[0, 0]) // 100
+            assert night == 1 or not unit.reads_init_model
+            losses.add(night)
+            unit.set_loss(night * len(unit.examples))
+        else:
+            unit.update("rows", [0], [[len(unit.examples)]])
+
+    for name, init_model in [("first", None), ("second", tmp_path / "first/model")]:
+        losses.clear()
+        job = spotps.Job([spotps.Table("rows", "int64", optimizer="add")], data=path,
+                         validation=path, init_model=init_model)
+        _, report = run_custom_job(job, tmp_path / name, report_night,
+                                   ["--ignore-columns=w", *arguments])
+    assert losses == expected_losses and report["validation_loss"] == pytest.approx(2)
+    assert report.get("validation_init_model_loss") == (pytest.approx(1) if arguments else None)

@@ -128,7 +128,7 @@ def test_one_schema_serves_conversions_warm_starts_and_predictions(tmp_path):
     ("real", "float", 'schema.yaml:5: type is "float"; expected one of categorical'),
     ("[click]", "[click, sale]", 'schema.yaml:1: labels is "[click, sale]"; several labels'),
     ("[click]", "", "schema.yaml:1: labels is"),
-    ("categorical", "categorical, table: items", 'schema.yaml:4: table is "items"; shared tables'),
+    ("categorical", "real, table: items", 'schema.yaml:4: the key "table" does not apply'),
     ("list, pooling: sum", "sequence", 'schema.yaml:3: type is "sequence"; sequences are not'),
     ("sum", "mean", 'schema.yaml:3: pooling is "mean"; only sum'),
     ("real", "real, drops_na: true", 'schema.yaml:5: the key "drops_na" does not apply'),
