@@ -30,8 +30,9 @@ Only a custom job's workers have its network, so they commit histograms. A valid
 ## During the pass
 
 A histogram takes up to 4 KB, against about 50 bytes for the rest of a commit record. Keeping histograms out of the log would have needed a second
-channel that a failover clears. Instead about 2,048 units of a job are sampled, by a hash of their index, so a job logs at most 8 MB of them.
-An attempt counts if its first unit is sampled, which gives every row the same chance whatever the length of its run.
+channel that a failover clears. Instead about 512 units of a job are sampled, by a hash of their index, so a job logs at most 2 MB of them.
+The first version measured whole runs that start at a sampled unit, which leaves a job with long runs only a few measurements. A run now measures the share of its rows
+that each sampled unit stands for.
 
 ## The custom model's `--init-model`
 

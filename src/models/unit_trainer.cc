@@ -8,10 +8,8 @@ namespace spotps::models {
 
 void report_logits(Unit& unit, std::span<const float> logits, std::span<const float> labels,
                    std::span<const float> weights) {
-  std::vector<float> probabilities;
-  probabilities.reserve(logits.size());
-  for (const float logit : logits) probabilities.push_back(1 / (1 + std::exp(-logit)));
-  client::EncodedAccess::set_predictions(unit, probabilities, labels, weights);
+  const auto get_probability = [&](size_t row) { return 1 / (1 + std::exp(-logits[row])); };
+  client::EncodedAccess::set_predictions(unit, get_probability, labels, weights);
 }
 
 }  // namespace spotps::models

@@ -14,7 +14,7 @@ constexpr double kMaxLogit = 100;
 constexpr uint32_t kMaxBinShift = 31;
 constexpr int kDecileCount = 10;
 
-constexpr uint64_t kSampledUnitCount = 2048;
+constexpr uint64_t kSampledUnitCount = 512;
 constexpr int kPeriodCount = 32;
 
 void reserve_labels(size_t label_count, size_t max_bin_count, QualityAccumulator::Labels& labels) {

@@ -107,8 +107,8 @@ class QualityAccumulator {
 // Adds to totals at kLoggedResolution.
 void add_logged_quality(const pb::Quality& added, pb::Quality& totals);
 
-// Whether the attempt that starts at this training unit reports the quality of its predictions.
-// About as many do in a job of any size, which bounds their time and their bytes in the log.
+// Whether the predictions of this training unit are measured.
+// About as many are in a job of any size, which bounds their time and their bytes in the log.
 bool is_quality_sampled(uint64_t unit_index, uint64_t job_unit_count);
 
 // progress_fraction is the committed share of the job's units.

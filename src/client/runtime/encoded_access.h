@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <vector>
 
 #include "client/key_slices.h"
@@ -32,11 +34,12 @@ struct EncodedAccess {
   static Status renew_rows(Unit& unit, TableId table, std::span<const uint64_t> keys,
                            std::span<const float> counts);
 
-  // Whether a training unit should report its predictions. See protocol::is_quality_sampled.
+  // Whether set_predictions would measure any row. See protocol::is_quality_sampled.
   static bool is_quality_sampled(const Unit& unit);
 
-  // Reports the predictions of binary labels. weights may be empty.
-  static void set_predictions(Unit& unit, std::span<const float> probabilities,
+  // Reports the predictions of binary labels: all of a validation unit, and the sampled units'
+  // shares of a training run. get_probability takes a row's index. weights may be empty.
+  static void set_predictions(Unit& unit, absl::FunctionRef<float(size_t)> get_probability,
                               std::span<const float> labels, std::span<const float> weights);
 
   // See WorkerSession::require_observed_commits.

@@ -68,6 +68,19 @@ Status append_counts(client::UnitState& state, TableId table, std::span<const ui
                                add_rows);
 }
 
+// Returns the indexes in the run of the units whose predictions are measured.
+std::vector<size_t> list_measured_units(const Unit& unit, const JobInfo& job) {
+  const uint64_t first_unit = unit.get_clock() * job.partition_count + unit.get_partition();
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < unit.get_run_length(); ++index) {
+    if (unit.is_validation() ||
+        protocol::is_quality_sampled(first_unit + index, job.clock_count * job.partition_count)) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
 }  // namespace
 
 Result<client::PulledValues> client::EncodedAccess::pull(Unit& unit, const KeySlices& keys) {
@@ -112,20 +125,22 @@ Status client::EncodedAccess::renew_rows(Unit& unit, TableId table, std::span<co
 }
 
 bool client::EncodedAccess::is_quality_sampled(const Unit& unit) {
-  const JobInfo& job = unit.state_->runtime->get_layout().info;
-  return protocol::is_quality_sampled(unit.get_clock() * job.partition_count + unit.get_partition(),
-                                      job.clock_count * job.partition_count);
+  return !list_measured_units(unit, unit.state_->runtime->get_layout().info).empty();
 }
 
-void client::EncodedAccess::set_predictions(Unit& unit, std::span<const float> probabilities,
+void client::EncodedAccess::set_predictions(Unit& unit,
+                                            absl::FunctionRef<float(size_t)> get_probability,
                                             std::span<const float> labels,
                                             std::span<const float> weights) {
   protocol::QualityAccumulator quality(protocol::kLoggedResolution);
   const std::span<const std::string> slices = unit.state_->slice_values;
-  for (size_t row = 0; row < labels.size(); ++row) {
-    const protocol::ScoredLabel scored = protocol::score_binary_label(
-        probabilities[row], labels[row], weights.empty() ? 1 : weights[row]);
-    quality.add_row({&scored, 1}, slices.empty() ? nullptr : &slices[row]);
+  for (const size_t index : list_measured_units(unit, unit.state_->runtime->get_layout().info)) {
+    const size_t end_row = labels.size() * (index + 1) / unit.get_run_length();
+    for (size_t row = labels.size() * index / unit.get_run_length(); row < end_row; ++row) {
+      const protocol::ScoredLabel scored = protocol::score_binary_label(
+          get_probability(row), labels[row], weights.empty() ? 1 : weights[row]);
+      quality.add_row({&scored, 1}, slices.empty() ? nullptr : &slices[row]);
+    }
   }
   unit.state_->encoded_quality = quality.make_message().SerializeAsString();
 }
@@ -347,9 +362,8 @@ Status Unit::set_predictions(std::span<const float> probabilities) {
     }
     loss_sum += examples.weights[row] * protocol::compute_log_loss(probability, label);
   }
-  if (is_validation() || client::EncodedAccess::is_quality_sampled(*this)) {
-    client::EncodedAccess::set_predictions(*this, probabilities, examples.labels, examples.weights);
-  }
+  client::EncodedAccess::set_predictions(
+      *this, [&](size_t row) { return probabilities[row]; }, examples.labels, examples.weights);
   return state_->metrics.has_loss == false ? set_loss(loss_sum) : Status();
 }
 

@@ -100,10 +100,7 @@ class Trainer final : public UnitTrainer {
     RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(
         pulls[kModelTable],
         has_admission_ ? append_counts(run, embedding_gradients) : embedding_gradients)));
-    if (client::EncodedAccess::is_quality_sampled(unit)) {
-      report_logits(unit, gradient_->get_logits().first(run.get_row_count()), run.labels,
-                    run.weights);
-    }
+    report_logits(unit, gradient_->get_logits(), run.labels, run.weights);
     UnitMetrics metrics = run.metrics;
     if (run.weight_sum > 0) metrics.loss_sum = loss_sum / run.weight_sum * run.get_row_count();
     return metrics;

@@ -158,7 +158,8 @@ def run_counting_job(tmp_path, name, columns, predict_rows, init_model=None, arg
 def test_custom_model_has_the_figures_of_a_built_in_one(tmp_path):
     columns, held_columns = make_columns(1, 5000), make_columns(2, 6000)
     report = run_counting_job(tmp_path, "out", columns, lambda rates, unit: rates,
-                              arguments=["--slice-by=country", "--max-calibration-error=0.1"])
+                              arguments=["--slice-by=country", "--max-calibration-error=0.1",
+                                         "--unit-size=100"])
     items, labels = np.array(columns["item"]), np.array(columns["click"])
     rates = {item: (labels[items == item].sum() + 1) / ((items == item).sum() + 2)
              for item in set(items)}
