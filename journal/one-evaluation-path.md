@@ -49,3 +49,29 @@ saves its validation predictions would have mixed two models without an error. T
 
 The costs: the model may have at most 1 GiB, and the comparison is of two means. Its margin is 6 x sqrt(constant's loss / rows), which is 0.012 for
 100,000 rows at a loss of 0.4, so it catches a ruined model and not a slightly worse one.
+
+## Measurements
+
+A loaded, shared machine; an `lr` model and synthetic Criteo rows, sliced by a column with 24 values. The reference is scikit-learn 1.9 on the output of `predict`.
+
+| Difference in AUC | 1,000 rows | 1M rows |
+|---|---|---|
+| `evaluate` | 1e-16 | -4e-8 |
+| Its worst slice | 1e-16 | 4e-6 |
+| 256 bins, as from workers (the same binning in NumPy) | | -8e-5 |
+| 64 bins, as for their slices (likewise) | | -1.1e-3 |
+
+The log-loss differed by under 1e-9.
+
+| CPU seconds, three runs | 1,000 rows | 1M rows |
+|---|---|---|
+| `predict` of 0.4.0 | 0.09 to 0.10 | 1.37 to 1.39 |
+| `predict` | 0.08 to 0.10 | 1.44 to 2.00 |
+| `predict --keep-columns` | 0.11 | 4.6 to 4.8 |
+| `evaluate` | 0.07 to 0.09 | 1.46 to 1.99 |
+| `evaluate --slice-by` | 0.11 to 0.13 | 5.4 to 6.4 |
+
+Kept columns bypass the vectorized Criteo parser, which probably explains the factor of three. That was not optimized.
+
+In a pass of `lr` over 10M rows, which measured 2M of them, `perf` found 1.5% of all processes' samples in the progressive figures. That cost
+does not grow with the job. Three alternating runs took 6% to 10% longer than a build from before this change, which also lacked other changes; the rest is unexplained.
