@@ -55,3 +55,48 @@ I also feared that Muon would amplify the white rounding noise. Held-out log-los
 | `interactions` | float32 | 0.48445 | 0.48833 | 0.49184 |
 | | bfloat16 | 0.48680 | 0.48826 | 0.49152 |
 | | integer | 0.48409 | 0.48845 | 0.49214 |
+| `pairwise`, 1% clicks | float32 | 0.05420 | 0.05302 | 0.05538 |
+| | integer | 0.05411 | 0.05299 | 0.05542 |
+
+These runs precede [the preconditioner](deep-update-rule.md).
+
+## On Zen 3
+
+`dcn_speed` on one thread of the idle machine: the float32 products alone take 49.3 us, the float32 gradient 54.4, and the integer one 30.6.
+The tiles' rates would allow 18.6. With 8 processes of 4 threads and runs of 7,680 rows, float32 takes 87 us. Each row below changes one setting; three rounds.
+
+| Integer gradient | us per example |
+|---|---|
+| As chosen | 53.7-56.0 |
+| Batches of 128 rows | 57.9-59.7 |
+| The weights' gradients after 128 rows; after 512 | 58.5-60.9; 53.9-57.9 |
+| No prefetch of the product's next panel | 55.9-60.0 |
+| Chunks of 64 rows; of depth 768 | 53.2-55.8; 54.3-56.9 |
+| 8 bits in the forward pass too | 44.0-47.5 |
+
+The baseline's job of 20M rows with 6 workers then ran at 338,000 examples/s with 75 us of CPU time in all processes, 62 of them in the workers, and a log-loss of 0.4283.
+That is one run, with runs of only 3,000 rows, and it includes smaller wire formats. The baseline had 247,000 and 105 us on another day.
+With 8 workers, the tiles took 52% of the busy time, the blocks' encoding 12%, and the passes between the products 7%.
+
+GCC had reduced and peeled the encoding's loops with scalar code. Explicit vectors lowered its share of the gradient from 11.1% to 8.2% on the Xeon.
+
+## Waiting
+
+In that job an attempt spent 1 ms on sorting its keys, 8 on the pull, 82 computing or waiting for the cores, and 26 on the push and commit.
+The rate is the rows in flight over that sum. Coding the rows was the largest serial part, about 0.5% of the CPU time, and now uses all cores; its gain was not timed by itself.
+
+## Peers
+
+TensorFlow's best batches were 4,096 and 8,192 rows, of 2,048 to 16,384; PyTorch's were 1,024 and 2,048, of 512 to 2,048. [benchmarks.md](../docs/benchmarks.md#the-deep-model) has the results.
+They depend on the job's size, since a small job needs short runs for its quality, and on the machine's load: TensorFlow varied from 13,600 to 23,000 examples per CPU-second.
+
+## Start and end
+
+A job on 10,000 rows took 0.3 s to plan, 0.4 s to start its cluster, 3.3 s to train and 0.1 s to export; on 20M rows, all but the training took 1.7 s.
+Most of that is `--validation`, which the submitter scores in float32 at about 25 us of CPU time for each row. Millions of rows should be scored by the workers.
+
+## Not built
+
+- Skipping the zeros of ReLUs. Half of a third of the products have them, but a pair is zero only a quarter of the time.
+- AMX kernels of our own. oneDNN repacks its operands in each call, and takes 8 to 16 us where the peak allows 1.7.
+- Fusing the passes between the products into the tiles: at most 7%.
