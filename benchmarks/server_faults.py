@@ -2,14 +2,16 @@
 
 import shutil
 import subprocess
+import threading
 import time
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from benchmarks.scarce_resources import LimitedCluster
 
-FAULTS = ("restart", "lost-disk", "join", "drain")
+FAULTS = ("restart", "late-restart", "lost-disk", "join", "drain")
 POLL_INTERVAL_SECONDS = 0.1
+LATE_RESTART_SECONDS = 20
 
 
 def start_fault(cluster: "LimitedCluster", fault: str) -> None:
@@ -18,6 +20,9 @@ def start_fault(cluster: "LimitedCluster", fault: str) -> None:
     elif fault == "drain":
         subprocess.run([cluster.arguments.binary, "drain-server", "server-0", "--no-wait",
                         "--coordinators", cluster.address], capture_output=True, check=True)
+    elif fault == "late-restart":
+        cluster.kill_server(2)
+        threading.Timer(LATE_RESTART_SECONDS, cluster.start_server, [True, 2]).start()
     else:
         cluster.kill_server(1)
         if fault == "lost-disk":
@@ -29,10 +34,16 @@ def is_settled(status: Any) -> bool:
     return bool(status["under_replicated_shard_count"] + status["moving_shard_count"] == 0)
 
 
+def count_copied_shards(status: Any) -> int:
+    """Counts only the copies of the running processes."""
+    return sum(server["copied_shard_count"] for server in status["servers"])
+
+
 def measure_fault(cluster: "LimitedCluster", fault: str, normal_units_per_second: float) -> None:
     """Returns once the replicas have been in place for 2 s, or the job has ended."""
     status = cluster.fetch_status()
     first_unit_count = unit_count = settled_unit_count = status["committed_unit_count"]
+    first_copy_count = count_copied_shards(status)
     start_time = commit_time = unsettled_time = time.monotonic()
     start_fault(cluster, fault)
     longest_gap_seconds = 0.0
@@ -47,6 +58,7 @@ def measure_fault(cluster: "LimitedCluster", fault: str, normal_units_per_second
             unsettled_time, settled_unit_count = now, unit_count
     seconds = max(unsettled_time - start_time, POLL_INTERVAL_SECONDS)
     rate_share = (settled_unit_count - first_unit_count) / seconds / normal_units_per_second
-    print(f"{fault}: {seconds:.1f} s at {rate_share:.0%} of the rate, longest gap "
+    print(f"{fault}: {seconds:.1f} s at {rate_share:.0%} of the rate, "
+          f"{count_copied_shards(status) - first_copy_count} shards copied, longest gap "
           f"{longest_gap_seconds:.1f} s{'' if status['phase'] == 'running' else ', unfinished'}",
           flush=True)
