@@ -153,6 +153,12 @@ MUTATIONS = [
         "",
     ),
     Mutation(
+        "log-only replica: the WAL releases its slices",
+        "src/server/replication/storage_manager.cc",
+        "\n  staged.collect_segments(segments);",
+        "\n  staged.collect_segments(segments, /*includes_log_only=*/false);",
+    ),
+    Mutation(
         "a replica's tasks run in the order of its queue",
         "src/server/replication/shard_executor.cc",
         "queued_entries_.push_back(std::move(entry));",

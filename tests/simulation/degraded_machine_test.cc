@@ -271,6 +271,28 @@ TEST_F(LoadedClusterTest, ASilentMachineWithTheActiveCoordinatorIsReplacedQuickl
   EXPECT_LE(measure_throughput(20s).max_gap_seconds, 3);
 }
 
+class LoadedZonesTest : public LoadedClusterTest {
+ protected:
+  LoadedZonesTest() : LoadedClusterTest(make_zoned_shape()) {}
+
+  static ClusterShape make_zoned_shape() {
+    ClusterShape shape = make_shape();
+    shape.zone_count = 3;
+    return shape;
+  }
+};
+
+// The workers are in no zone, so the remaining four servers get their whole load.
+TEST_F(LoadedZonesTest, TheCopiesAfterTheLossOfAZoneDoNotStopTheTraining) {
+  for (Host* host : cluster.list_zone_hosts(cluster.find_active_coordinator()->zone))
+    cluster.crash_host(*host, /*is_power_loss=*/true);
+  const Throughput throughput = measure_throughput(30s);
+  EXPECT_LE(throughput.max_gap_seconds, 7);
+  EXPECT_GE(throughput.relative_rate, 0.5);
+  EXPECT_TRUE(cluster.is_redundancy_restored());
+  EXPECT_GE(measure_throughput(10s).relative_rate, 0.7);
+}
+
 TEST_F(LoadedClusterTest, AFailoverNeedsNoNewRoute) {
   cluster.network.first_packet_delay = 3s;
   const size_t index = find_active_index();
