@@ -52,3 +52,20 @@ the grants until the copies had finished.
 One slice used to retain its whole WAL segment, with the slices of all other shards. Among 24 servers, a minute of one log-only replica
 would have retained about 24 times its own bytes. The slices of stalled replicas now go to a stream of their own, for a second fdatasync
 in parallel while there are any.
+
+## Measurements
+
+`benchmarks/scarce_resources --rows 2000000 --clocks 420 --disk-mib 2000 --workers 3 --steady-seconds 10 --faults restart late-restart lost-disk`:
+128 million parameters on four servers, at 0.51M keys/s. One run, with all processes on 3 cores of a loaded machine, so the rates are rough.
+The sums were exact.
+
+| Fault | Until settled | Rate | Shards copied | Longest gap |
+|---|---|---|---|---|
+| Restart at once | 4.0 s | 80% | 0 | 0.2 s |
+| Restart after 20 s | 27.5 s | 88% | 0 | 0.3 s |
+| Restart on an empty disk, which copies as every restart did | 6.6 s | 98% | 24 | 1.4 s |
+
+The 20 s of slices, about 1.3 GB, were five times the server's rows, and fetching and applying them took 7 s. At this size the copy is
+therefore no slower. The log pays when a server's rows exceed what it receives during its absence.
+
+Simulation seeds 4,001 to 8,000 pass, with over 3,000 log-only replicas. Releasing their WAL segments early fails at seed 4,800.

@@ -17,6 +17,24 @@ Spot capacity vanishes a zone at a time, and two replicas on different machines 
 
 Placement was written for pairs. It now works on lists of servers, and its tests for pairs pass unchanged.
 
+## Measurements
+
+`train --model dcn --servers 6 --workers 3 --zones 3` on synthetic clicks, with all processes on 3 cores of a loaded machine. With two replicas in
+three zones, a third of the pulls have no local replica, and a choice that ignored zones would send two thirds across. The fraction
+assumes that two thirds of the sent bytes cross.
+
+| A pull leaves its zone if the local server is | Pulled bytes that cross | Training on 600,000 rows |
+|---|---|---|
+| 1.25 times slower, as between two local servers | 48% | 34.9 s |
+| 3 times slower (chosen) | 35%, 34% | 29.5 s, 32.6 s |
+
+The first guess was that the existing threshold would do. Noise alone exceeded it for a fifth of the local pulls.
+
+With 1.5 million rows, stopping the active coordinator's zone for good gave a reassignment of 5.4 s and a validation log-loss of 0.4757,
+against 0.4760 without the fault; one run each. In the simulation, with six servers whose links are 80% full and with all workers
+surviving, commits stop for 5.3 s, the copies halve the rate for one second, and it then stays at 91%. Nearly all of the gap is the longer
+timeout for servers that fall silent together. It was left as it is, because it protects healthy servers behind a congested coordinator.
+
 ## Naming the servers that a stopped job needs
 
 Status listed every holder of a lost shard, including the live replacements that were themselves waiting for it. A live holder can only

@@ -52,7 +52,9 @@ protocol::ServerId PullRouter::choose_replica(
   const auto& replicas = channels_.get_shard_map().shards(static_cast<int>(shard)).replicas();
   const auto get_rank = [&](const pb::ShardMap::Replica& replica) {
     const bool is_slow = std::ranges::any_of(replicas, [&](const pb::ShardMap::Replica& other) {
-      return latencies_.is_much_slower(replica.server_id(), other.server_id());
+      const bool leaves_zone = !channels_.is_in_other_zone(replica.server_id()) &&
+                               channels_.is_in_other_zone(other.server_id());
+      return latencies_.is_much_slower(replica.server_id(), other.server_id(), leaves_zone);
     });
     return std::tuple(replica.server_id() == previous_server_id,
                       channels_.has_failed_recently(replica.server_id()), !replica.synced(),

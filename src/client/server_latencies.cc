@@ -8,6 +8,7 @@ namespace {
 constexpr int kSmoothingSampleCount = 4;
 constexpr int kDecaySkipCount = 16;
 constexpr double kSlowRatio = 1.25;
+constexpr double kCrossZoneSlowRatio = 3;
 constexpr base::Duration kMinDifference = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -26,10 +27,11 @@ void ServerLatencies::record_skip(protocol::ServerId server_id) {
 }
 
 bool ServerLatencies::is_much_slower(protocol::ServerId server_id,
-                                     protocol::ServerId other_server_id) const {
+                                     protocol::ServerId other_server_id, bool leaves_zone) const {
+  const double ratio = leaves_zone ? kCrossZoneSlowRatio : kSlowRatio;
   const base::Duration other_latency = get_latency(other_server_id);
   return other_latency != base::Duration::zero() &&
-         get_latency(server_id) > base::scale_duration(other_latency, kSlowRatio) + kMinDifference;
+         get_latency(server_id) > base::scale_duration(other_latency, ratio) + kMinDifference;
 }
 
 }  // namespace spotps::client

@@ -17,8 +17,10 @@ class ServerLatencies {
   // Lowers the estimate of a server that a pull did not use, so that it is tried again.
   void record_skip(protocol::ServerId server_id);
 
-  // Returns false unless both servers have been measured and the difference is beyond noise.
-  bool is_much_slower(protocol::ServerId server_id, protocol::ServerId other_server_id) const;
+  // Returns false unless both servers have been measured and the difference is beyond noise. With
+  // leaves_zone it must be larger, because a pull from the other server is billed.
+  bool is_much_slower(protocol::ServerId server_id, protocol::ServerId other_server_id,
+                      bool leaves_zone = false) const;
 
  private:
   struct Estimate {

@@ -130,14 +130,14 @@ void StageService::admit_stages() {
     auto& [key, valid] = *waiting_stages_.begin();
     valid.stage->reservation = admission_.try_admit_stage(valid.cost);
     if (!valid.stage->reservation) return;
-    write_stage(key, std::move(valid));
+    write_stage(key, valid);
     waiting_stages_.erase(waiting_stages_.begin());
   }
   admission_.end_wait();
 }
 
 // The slices of stalled replicas stay for long, so they get an entry of their own.
-void StageService::write_stage(StageKey key, ValidStage valid) {
+void StageService::write_stage(StageKey key, const ValidStage& valid) {
   const RetainedLog& log = replicas_.get_log();
   const protocol::LogPosition position = log.get_entry(log.get_last_index()).position;
   wal_.set_expected_entry_count(retained_pulls_.get_attempt_count());

@@ -68,7 +68,7 @@ class StageService {
   // Returns the reply to a stage that no commit can use, or nullopt.
   std::optional<pb::StageReply::Outcome> find_obsolete_outcome(StageKey key) const;
   void start_validation(StageKey key, base::Buffer payload, OmittedKeys omitted);
-  void write_stage(StageKey key, ValidStage valid);
+  void write_stage(StageKey key, const ValidStage& valid);
   void finish_write(StageKey key, DurableStage part, StageCost cost);
   void finish_stage(StageKey key, Result<pb::StageReply::Outcome> outcome);
   void send_outcome(Requester requester, const Result<pb::StageReply::Outcome>& outcome);
