@@ -18,36 +18,39 @@ from benchmarks.quality.deep.training import Trainer, add_rows
 NEWTON_SCHULZ_COEFFICIENTS = (3.4445, -4.775, 2.0315)
 ADAM_STEP_SCALE = 0.1
 ADAM_SECOND_MOMENT_DECAY = 0.99
-WHITENING_ROW_COUNT = 1024
-WHITENING_INTERVAL = 8  # In windows.
+MAX_STEP_BLOCK_SHAPE = (64, 384)  # The shorter and the longer side.
+MOMENT_BLOCK_SIZE = 128
+SAMPLE_ROW_COUNT = 1024
+SAMPLE_INTERVAL = 16  # In rounds.
+RIDGE = 0.1
 
 
 @dataclass(frozen=True)
 class DelayedSettings:
-    """The rates' defaults are those of a custom job with 39 fields in release 0.4.0."""
+    """The defaults are those of --model dcn on a large input."""
 
-    round_count: int = 512
-    windows_per_round: int = 4
+    round_count: int = 1000
+    windows_per_round: int = 1
     pushes_per_window: int = 16
     gradient_bits: int = 32  # Fewer: one scale for each row, and stochastic rounding.
-    warmup_fraction: float = 0  # Of the job, for both rates.
+    warmup_fraction: float = 0.02  # Of the job, for both rates. It stands for the product's ramp.
 
     # A window of a fraction f of all examples takes a step of dense_rate * sqrt(f).
     dense_optimizer: str = "muon"  # Or adam, whose steps are also multiplied by ADAM_STEP_SCALE.
-    dense_rate: float = 3
-    weight_decay: float = 5
+    dense_rate: float = 0.7
+    weight_decay: float = 1
     momentum: float = 0.9
-    lookahead_rounds: float = 0  # Pulls extrapolate the last step over this many rounds.
-    whitening_ridge: float = 0  # If positive, steps are whitened by each layer's input moments.
-    output_rate_scale: float = 1  # Multiplies the last layer's rate.
+    lookahead_rounds: float = 1  # Pulls extrapolate the last step over this many rounds.
+    input_moment_power: float = -1  # Of a layer's inputs' moments, which multiply its gradient.
 
     # Damped AdaGrad, for each push.
-    embedding_rate: float = 0.03
-    final_embedding_rate_scale: float = 1  # The rate falls linearly to this fraction.
-    initial_accumulator: float = 1
-    damping: float = 78
-    initial_stddev: float = 0.01
-    is_rowwise: bool = False
+    embedding_rate: float = 0.25
+    final_gradient_scale: float = 0.05  # The gradients' factor falls linearly from 1 to this.
+    field_moment_power: float = -0.5  # Of the moments of a field's gradients, which multiply them.
+    initial_accumulator: float = 0.03
+    damping: float = 39
+    initial_stddev: float = 0.1
+    is_rowwise: bool = True
     row_rounding: str = "none"  # To bfloat16: nearest or stochastic.
 
     def create_model(self, examples: Examples, shape: Shape, seed: int) -> Model:
@@ -73,6 +76,30 @@ def orthogonalize_matrix(matrix: torch.Tensor) -> torch.Tensor:
         polynomial = torch.addmm(gram, gram, gram, beta=cubic, alpha=quintic)
         result = torch.addmm(result, polynomial, result, beta=linear)
     return result.float()
+
+
+def orthogonalize_blocks(matrix: torch.Tensor) -> torch.Tensor:
+    """The result has about the root mean square of orthogonalize_matrix's."""
+    if len(matrix) > matrix.shape[1]:
+        return orthogonalize_blocks(matrix.T).T
+    short_side, long_side = MAX_STEP_BLOCK_SHAPE
+    parts = []
+    for part in matrix.tensor_split(math.ceil(len(matrix) / short_side)):
+        blocks = part.tensor_split(math.ceil(part.numel() / (short_side * long_side)), 1)
+        parts.append(torch.cat(list(map(orthogonalize_matrix, blocks)), 1) / len(blocks) ** 0.5)
+    return torch.cat(parts)
+
+
+def compute_moment_power(moments: torch.Tensor, power: float) -> torch.Tensor:
+    """moments is one symmetric matrix or a batch, each scaled here to a mean eigenvalue of 1."""
+    eigenvalues, vectors = torch.linalg.eigh(moments)
+    eigenvalues = eigenvalues.clamp(min=0) / (eigenvalues.mean(-1, keepdim=True) + 1e-30)
+    result: torch.Tensor = vectors * (eigenvalues[..., None, :] + RIDGE) ** power @ vectors.mT
+    return result
+
+
+def select_sample(rows: torch.Tensor) -> torch.Tensor:
+    return rows.detach()[::math.ceil(len(rows) / SAMPLE_ROW_COUNT)].float()
 
 
 def quantize_rows(rows: torch.Tensor, bit_count: int) -> torch.Tensor:
@@ -127,28 +154,20 @@ class WindowedLayer:
         self.momenta = torch.zeros_like(self.weights)
         self.queue = DelayQueue(settings.windows_per_round, self.weights)
         self.second_moments = torch.zeros_like(self.weights)
-        self.step_scale = (ADAM_STEP_SCALE if settings.dense_optimizer == "adam"
-                           else math.sqrt(stored_layer.out_features / stored_layer.in_features))
-        if stored_layer.out_features == 1:
-            self.step_scale *= settings.output_rate_scale
-        self.identity = torch.eye(self.weights.shape[1], device=DEVICE)
-        self.input_moments, self.whitening = self.identity.clone(), self.identity.clone()
-        if settings.whitening_ridge > 0:
-            pulled_layer.register_forward_pre_hook(lambda _, inputs: self.add_inputs(*inputs))
+        gain = (1 if stored_layer.bias is None
+                else math.sqrt(stored_layer.out_features / stored_layer.in_features))
+        self.step_scale = ADAM_STEP_SCALE if settings.dense_optimizer == "adam" else gain
+        self.inputs = self.multiplier = torch.empty(0)
+        pulled_layer.register_forward_pre_hook(lambda _, inputs: setattr(self, "inputs", inputs[0]))
 
-    def add_inputs(self, inputs: torch.Tensor) -> None:
-        """Averages the second moments, scaled to a mean eigenvalue of 1, over about 10 windows."""
-        sample = inputs.detach()[::math.ceil(len(inputs) / WHITENING_ROW_COUNT)]
-        sample = torch.nn.functional.pad(sample, (0, 1),
+    def update_multiplier(self) -> None:
+        sample = torch.nn.functional.pad(select_sample(self.inputs), (0, 1),
                                          value=float(self.stored_layer.bias is not None))
-        with torch.autocast(DEVICE.type, enabled=False):
-            product = sample.float().T @ sample.float()
-        self.input_moments.lerp_(product * (len(product) / (product.trace() + 1e-30)), 0.1)
-
-    def update_whitening(self) -> None:
-        factor = torch.linalg.cholesky_ex(
-            self.input_moments + self.settings.whitening_ridge * self.identity)[0]
-        self.whitening.copy_(torch.linalg.solve_triangular(factor, self.identity, upper=False))
+        columns = torch.arange(sample.shape[1], device=DEVICE)
+        block_indexes = columns.clamp(max=len(columns) - 2) // MOMENT_BLOCK_SIZE
+        self.multiplier = compute_moment_power(
+            sample.T @ sample * (block_indexes[:, None] == block_indexes),
+            self.settings.input_moment_power)
 
     def compute_directions(self, gradients: torch.Tensor, step_index: torch.Tensor) -> torch.Tensor:
         settings = self.settings
@@ -158,11 +177,7 @@ class WindowedLayer:
             gradient_count = (step_index + 1 - settings.windows_per_round).clamp(min=1)
             bias_correction = 1 - ADAM_SECOND_MOMENT_DECAY ** gradient_count
             return self.momenta * (self.second_moments / bias_correction + 1e-16).rsqrt()
-        directions = self.momenta.lerp(gradients, 1 - settings.momentum)
-        if settings.whitening_ridge == 0:
-            return orthogonalize_matrix(directions)
-        directions = orthogonalize_matrix(directions @ self.whitening.T)
-        return normalize_matrix(directions @ self.whitening) * directions.norm()
+        return orthogonalize_blocks(self.momenta.lerp(gradients, 1 - settings.momentum))
 
     @torch.no_grad()
     def take_step(self, step_index: torch.Tensor, rate: torch.Tensor, decay: torch.Tensor) -> None:
@@ -170,7 +185,8 @@ class WindowedLayer:
         assert weight.grad is not None
         # Rounding the window's sum has about the error of rounding each of its pushes.
         gradients = self.queue.exchange_entry(step_index, quantize_rows(
-            join_bias(weight.grad, None if bias is None else bias.grad), settings.gradient_bits))
+            join_bias(weight.grad, None if bias is None else bias.grad) @ self.multiplier,
+            settings.gradient_bits))
         directions = self.compute_directions(gradients, step_index)
         steps = (directions * (rate * self.step_scale)).addcmul_(self.weights, decay)
         self.weights -= steps
@@ -195,16 +211,29 @@ class DelayedTrainer(Trainer):
         keys = self.get_batch()[1].flatten().long()
         self.key_queue = DelayQueue(delay, keys)
         self.gradient_queue = DelayQueue(delay, model.embeddings[keys])
+        self.field_multipliers = torch.empty(0)
+
+    def update_multipliers(self, gradients: torch.Tensor) -> None:
+        """Each field's multiplier keeps the mean square of its gradients."""
+        for layer in self.layers:
+            layer.update_multiplier()
+        sample = select_sample(gradients).transpose(0, 1)
+        multipliers = compute_moment_power(sample.mT @ sample, self.settings.field_moment_power)
+        norms = [rows.norm(dim=(1, 2), keepdim=True) for rows in (sample, sample @ multipliers)]
+        self.field_multipliers = multipliers * norms[0] / (norms[1] + 1e-30)
 
     def take_step(self) -> None:
         settings = self.settings
-        if settings.whitening_ridge > 0 and self.step_index % WHITENING_INTERVAL == 0:
-            for layer in self.layers:
-                layer.update_whitening()
         labels, key_indexes = self.get_batch()
         keys = key_indexes.flatten().long()
         gradients = compute_gradients(self.pulled_network,
                                       self.model.embeddings.index_select(0, keys), labels)
+        gradients = gradients.view(*key_indexes.shape, -1)
+        if self.step_index % (SAMPLE_INTERVAL * settings.windows_per_round) == 0:
+            self.update_multipliers(gradients)
+        scale = 1 - (1 - settings.final_gradient_scale) * self.step_index / self.step_count
+        gradients = torch.einsum("rfi,fij->rfj", gradients,
+                                 scale * self.field_multipliers).flatten(0, 1)
         keys, gradients = sum_by_push(keys, gradients, settings.pushes_per_window)
         keys = self.key_queue.exchange_entry(self.step_index, keys)
         gradients = self.gradient_queue.exchange_entry(
@@ -233,8 +262,7 @@ class DelayedTrainer(Trainer):
         row_count = len(self.examples.labels)
         staleness_fraction = (row_count / settings.round_count
                               / (model.example_count + progress * row_count + 1)).clamp(max=1)
-        rate = settings.embedding_rate * warmup_scale * (
-            1 - (1 - settings.final_embedding_rate_scale) * progress)
+        rate = settings.embedding_rate * warmup_scale
         divisors = (accumulators + settings.initial_accumulator).sqrt_().addcmul_(
             accumulators, rate * settings.damping * staleness_fraction)
         changes = gradients / divisors * -rate
