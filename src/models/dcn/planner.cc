@@ -194,9 +194,8 @@ Schedule plan_schedule(double row_count, double mean_feature_count,
   constexpr double kMinRoundCount = 500;
   constexpr double kMaxRoundCount = 1000;
   constexpr double kMinRoundRowCount = 128;
-  constexpr double kMaxWindowsPerRound = 4;
   // A step costs the servers as much as the gradients of some thousand rows cost a worker.
-  constexpr double kMinSharedWindowRowCount = 16384;
+  constexpr double kEfficientRoundRowCount = 8192;
   // A push costs as much as some hundred rows.
   constexpr double kMinUnitRowCount = 1024;
   constexpr double kMaxUnitFeatureCount = 1 << 18;
@@ -208,18 +207,13 @@ Schedule plan_schedule(double row_count, double mean_feature_count,
   Schedule schedule{};
   schedule.round_count =
       std::clamp(row_count / kMinRoundRowCount, 1.0,
-                 std::clamp(std::sqrt(row_count) / 10, kMinRoundCount, kMaxRoundCount));
+                 std::clamp(row_count / kEfficientRoundRowCount, kMinRoundCount, kMaxRoundCount));
   const double round_row_count = std::max(row_count / schedule.round_count, 1.0);
-  const double windows_per_round =
-      std::clamp(std::floor(round_row_count / kMinSharedWindowRowCount), 1.0, kMaxWindowsPerRound);
-  schedule.window_count = schedule.round_count * windows_per_round;
-  const double window_row_count = round_row_count / windows_per_round;
-  const double units_per_window =
-      std::max({std::floor(std::min(window_row_count / kMinUnitRowCount,
-                                    kMaxUnitsPerRound / windows_per_round)),
-                std::ceil(window_row_count * mean_feature_count / kMaxUnitFeatureCount), 1.0});
+  const double units_per_round =
+      std::max({std::floor(std::min(round_row_count / kMinUnitRowCount, kMaxUnitsPerRound)),
+                std::ceil(round_row_count * mean_feature_count / kMaxUnitFeatureCount), 1.0});
   schedule.unit_row_count =
-      given_unit_row_count.value_or(std::ceil(window_row_count / units_per_window));
+      given_unit_row_count.value_or(std::ceil(round_row_count / units_per_round));
   schedule.partition_count = std::clamp(
       std::ceil(row_count / schedule.unit_row_count / kClockCount), 1.0, kMaxPartitionCount);
   return schedule;
@@ -231,13 +225,11 @@ void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) 
   // The ramp starts, and the taper ends, at the limit divided by this.
   constexpr uint64_t kMaxRampRatio = 32;
   const double unit_count = static_cast<double>(spec.clock_count()) * spec.partition_count();
-  const auto count_units = [&](double part_count) {
-    return static_cast<uint32_t>(std::max(std::round(unit_count / part_count), 1.0));
-  };
-  spec.set_window_unit_count(count_units(schedule.window_count));
+  spec.set_window_unit_count(
+      static_cast<uint32_t>(std::max(std::round(unit_count / schedule.round_count), 1.0)));
   protocol::limit_units_in_flight(1 / schedule.round_count, spec);
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
-  scheduling.set_max_units_in_flight(count_units(schedule.round_count));
+  scheduling.set_max_units_in_flight(spec.window_unit_count());
   scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);
   scheduling.set_ramp_fraction(kRampFraction);
   scheduling.set_max_run_length(has_runs ? spec.window_unit_count() : 0);

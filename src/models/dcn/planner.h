@@ -35,10 +35,10 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
                                        const pb::DcnSettings& settings,
                                        const pb::Manifest& manifest);
 
-// A round is one latency from pull to commit, and a window is one step of the dense layers.
+// A round is one latency from pull to commit. It has one window, which is one step of the dense
+// layers: with several, the same rate is less stable. See journal/deep-update-rule.md.
 struct Schedule {
   double round_count;  // The job's rows over the most rows in flight.
-  double window_count;
   uint32_t unit_row_count;
   uint32_t partition_count;
 };

@@ -56,6 +56,7 @@ TEST(PlanNetworkJobTest, GivesEveryJobHundredsOfRoundsAndNoRunSeveralWindows) {
     EXPECT_GE(round_count, 200U);
     EXPECT_LE(round_count, 1100U);
     EXPECT_GE(protocol::get_window_count(spec), round_count);
+    EXPECT_EQ(spec.window_unit_count(), spec.scheduling().max_units_in_flight());
     EXPECT_GE(spec.scheduling().max_run_length(), 1U);
     EXPECT_LE(spec.scheduling().max_run_length(), spec.window_unit_count());
   }
