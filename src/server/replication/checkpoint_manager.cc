@@ -160,26 +160,35 @@ void CheckpointManager::start_write(const std::shared_ptr<Replica>& replica, boo
 }
 
 void CheckpointManager::read_next_chunk(Write& write) {
-  if (!replicas_.contains_replica(*write.replica)) {
-    finish_operation(write.replica->get_shard());
-    return;
-  }
+  write.scan->read_chunk([this, &write](const ShardScan::Chunk& chunk) {
+    write.next_chunk = chunk;
+    continue_write(write);
+  });
+}
+
+void CheckpointManager::continue_write(Write& write) {
+  if (write.is_writing) return;
+  if (!replicas_.contains_replica(*write.replica))
+    return finish_operation(write.replica->get_shard());
   write.progress_time = context_.now();
-  write.scan->read_chunk(
-      [this, &write](const ShardScan::Chunk& chunk) { write_chunk(write, chunk); });
+  if (!write.next_chunk) return;
+  const ShardScan::Chunk chunk = *std::exchange(write.next_chunk, std::nullopt);
+  if (chunk.is_last || !chunk.packed_rows.empty()) write_chunk(write, chunk);
+  if (!chunk.is_last) read_next_chunk(write);
 }
 
 void CheckpointManager::write_chunk(Write& write, const ShardScan::Chunk& chunk) {
-  if (chunk.packed_rows.empty() && !chunk.is_last) return read_next_chunk(write);
   const protocol::ShardId shard = write.replica->get_shard();
   write.chain.row_bytes += chunk.packed_rows.size();
+  write.is_writing = true;
   context_.run_in_background(
       [this, shard, &write, chunk] {
         return directory_.write_chunk(shard, chunk, write.writer, write.keeps_spare);
       },
       [this, shard, &write, is_last = chunk.is_last] {
+        write.is_writing = false;
         disk_budget_.record_checkpoint_progress(shard, write.writer.get_offset());
-        is_last ? finish_write(write) : read_next_chunk(write);
+        is_last ? finish_write(write) : continue_write(write);
       });
 }
 

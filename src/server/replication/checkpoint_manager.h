@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -75,7 +76,9 @@ class CheckpointManager {
     bool keeps_spare = false;
     Chain chain;  // With the chunks so far.
     std::unique_ptr<ShardScan> scan;
+    std::optional<ShardScan::Chunk> next_chunk;  // It is read during the previous one's write.
     RecordWriter writer;
+    bool is_writing = false;  // A background thread is using writer.
     base::TimePoint progress_time;
   };
 
@@ -83,6 +86,7 @@ class CheckpointManager {
   const Chain* find_chain(const Replica& replica) const;
   void start_write(const std::shared_ptr<Replica>& replica, bool is_delta, bool keeps_spare);
   void read_next_chunk(Write& write);
+  void continue_write(Write& write);
   void write_chunk(Write& write, const ShardScan::Chunk& chunk);
   void finish_write(Write& write);
   void finish_operation(protocol::ShardId shard);
