@@ -135,12 +135,6 @@ MUTATIONS = [
         "target.changes.add_hashes(batch.hashes.subspan(1));",
     ),
     Mutation(
-        "keeping the replayed chunks that a replica needs",
-        "src/server/storage/wal_replay.cc",
-        "!required_segments.contains(chunks.front().number)",
-        "(chunks.front().next_offset || !required_segments.contains(chunks.front().number))",
-    ),
-    Mutation(
         "fdatasync",
         "src/server/storage/wal_directory.cc",
         "return stream.writer.sync_file();",

@@ -151,6 +151,23 @@ TEST_F(ServerNodeTest, UndecidedSliceSurvivesCheckpointAndRestart) {
   EXPECT_EQ(pull_latest_value(), 101);
 }
 
+TEST_F(ServerNodeTest, ReplaySkipsASegmentUpToItsFirstUndecidedSlice) {
+  options_.wal_segment_bytes = 64 << 10;
+  start_server();
+  const protocol::AttemptId undecided = make_attempt();
+  for (int count = 0; count < 10; ++count) {
+    if (count == 4) send_stage(undecided, 100);
+    push_value(1);
+  }
+  start_server();
+  run_for(500ms);
+  ASSERT_EQ(last_report_.checkpoint_index(), state_.get_log_index());
+  flip_bit(get_job_directory() + "/000000000001.wal", 70);
+  commit_attempt(undecided);
+  start_server();
+  EXPECT_EQ(pull_latest_value(), 110);
+}
+
 TEST_F(ServerNodeTest, DiskUseDoesNotGrowWithTheJobsLength) {
   options_.wal_segment_bytes = 16 << 10;
   options_.checkpoint_wal_bytes = 32 << 10;
