@@ -1,7 +1,7 @@
 """Grows a table of dimension 64 on servers with little disk space or memory.
 
 Half of a unit's keys have a Zipf distribution, and the other half walk over the key range, so the
-table grows steadily to --rows and then keeps its size; from then on the walk covers only
+table grows steadily to --rows and then keeps its size; from then on both cover only
 --active-rows. Each line of output has the rate and the
 disk bytes for each pushed byte, of which replication alone costs 2. If the job pauses, one more
 server starts, without limits. The benchmark fails if a server exits or is evicted, or if a sum is
@@ -37,11 +37,10 @@ REPORT_INTERVAL_SECONDS = 5
 
 def generate_keys(unit_index: int, arguments: argparse.Namespace) -> NDArray[np.uint64]:
     count = arguments.keys_per_unit // 2
-    skewed = arguments.rows ** np.random.default_rng(unit_index).random(count) - 1
-    walked = unit_index * count + np.arange(count)
-    if walked[-1] >= arguments.rows:
-        walked = np.where(walked < arguments.rows, walked,
-                          walked % (arguments.active_rows or arguments.rows))
+    has_grown = unit_index * count >= arguments.rows
+    row_count = arguments.active_rows if has_grown and arguments.active_rows else arguments.rows
+    skewed = row_count ** np.random.default_rng(unit_index).random(count) - 1
+    walked = (unit_index * count + np.arange(count)) % row_count
     return np.concatenate([skewed.astype(np.uint64), walked.astype(np.uint64)])
 
 
