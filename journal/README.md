@@ -53,6 +53,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Replicas in proportion to CPU speed](server-speeds.md)
 - [Placement by measured capacity](degraded-servers.md)
 - [Admission instead of eviction](admission.md)
+- [Incremental checkpoints](incremental-checkpoints.md)
 - [Narrow rows](narrow-rows.md)
 - [Embedding rows on the wire and in servers](sparse-wire.md)
 - [The cost of a window's step](window-step.md)

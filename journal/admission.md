@@ -44,7 +44,7 @@ Four servers with 1,000 MiB of disk each, and 256M parameters, which are 504 MiB
 | Now, separate devices | 0.71, 0.44 to 0.52 | 7.2 to 7.6 | Exact |
 
 With 700 MiB, the job slows to 0.27M keys/s at 12.8 bytes, pauses at 236M parameters, and is exact after one added server.
-The remaining 7 bytes are the price of whole checkpoints. Only incremental ones can remove it.
+The remaining 7 bytes are the price of whole checkpoints. [Longer cycles and deltas](incremental-checkpoints.md) have since lowered it.
 
 ## Options
 

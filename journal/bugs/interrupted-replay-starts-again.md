@@ -1,11 +1,10 @@
 # Nothing commits while all servers are killed more often than they can replay their WAL
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** `large_updates` of `tools/check-history`
-- **Test:** `tests/cluster/servers/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate` (expected to fail)
-- **Known issue:** A replay saves its progress only after whole WAL segments, about 35 to 70 MiB or twice the size of the rows. If all servers keep being killed before they have replayed that much, nothing commits until the kills end.
+- **Test:** `tests/cluster/servers/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate`
 
 The scenario kills all four servers every 4.1 s. At 6a26d0f6, three concurrent clusters on 5 cores of an overloaded machine all missed its limit of 10 s:
 after the resume, the clock stood still for as long as the kills lasted, up to 105 s. Alone on 9 shared cores, two bounds passed and one stalled for 10.1 s,
@@ -44,5 +43,7 @@ that a WAL entry has confirmed, so that a restored log cannot enter a checkpoint
 `large_updates` ran with its three bounds, two clusters at a time on 4 cores of an overloaded machine. With a first threshold of twice the rows, two bounds passed and the bound 3 stalled for 42 s after
 the resume, while other tests shared those cores. With the present threshold and without those tests all three passed, with stalls of at most 4.1 s. One run each, so the threshold's part in that is not established.
 
-**What remains:** the test passed three of four runs. In the fourth, the first segment was released and the second was not: it was interleaved with segments of the other two streams,
-and its checkpoints had just started when the 60 MiB of that restart had been read. **Left to try:** record each segment's replayed offset with the checkpoints, so that a restart skips that part.
+**What remained:** the test passed three of four runs. In the fourth, the first segment was released and the second was not: it was interleaved with segments of the other two streams,
+and its checkpoints had just started when the 60 MiB of that restart had been read.
+
+**Fix:** a restart [skips the part of each segment](../incremental-checkpoints.md#interrupted-replays) that the checkpoints cover.

@@ -334,7 +334,7 @@ void StorageManager::release_wal_segments() {
       applied_bytes > limits_.max_applied_bytes || committed_bytes > limits_.max_committed_bytes;
   // The disk budget counts spare files as used space.
   wal_.limit_spare_bytes(
-      needs_space() ? 0 : base::subtract_saturating(limits_.max_applied_bytes, retained_bytes));
+      needs_space() ? 0 : base::subtract_saturating(limits_.max_recycled_bytes, retained_bytes));
   wal_.set_segment_bytes(limits_.segment_bytes);
   wal_.release_segments(segments);
 }

@@ -61,6 +61,7 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
           std::max(cycle_bytes / 2, base::subtract_saturating(cycle_bytes, checkpoint_bytes / 2)),
       .cycle_bytes = cycle_bytes,
       .max_applied_bytes = max_applied_bytes,
+      .max_recycled_bytes = max_applied_bytes - slack_bytes,
       .max_committed_bytes = std::min(preferred_bytes + options.staged_bytes_budget, usable_bytes),
       .segment_bytes = segment_bytes,
       .max_undecided_bytes = wal_bytes / 2,

@@ -29,8 +29,10 @@ struct WalLimits {
   // sizes.
   uint64_t checkpoint_bytes = 0;
   uint64_t cycle_bytes = 0;
-  // The server is overloaded when those segments exceed this size. Spare files fill up to it.
+  // The server is overloaded when those segments exceed this size.
   uint64_t max_applied_bytes = 0;
+  // Spare files fill the WAL up to this size, which leaves the space that a delta reserves.
+  uint64_t max_recycled_bytes = 0;
   // It is also overloaded when they and the segments of lagging replicas exceed this size.
   uint64_t max_committed_bytes = 0;
   // Open segments count towards no limit, so they are smaller on a small disk.
