@@ -18,6 +18,9 @@ Let `R` be a server's rows, `W` the WAL between two checkpoints of a replica, an
 So each checkpoint chooses. It is a delta while the shard's files stay within 1.5 times its rows, counting a 32nd of the rows for each delta's scan,
 and otherwise a base written from memory, which is the merge. A merge therefore reads no file.
 
+Wrong guess: that a delta's cost is its size. With 2.5% of the rows active that gave 2.7 to 3.4 disk bytes for each pushed byte, because every eighth
+checkpoint of a short cycle was a base. The cycle now counts three times the size, which includes that base.
+
 ## Options
 
 | Option | Verdict |
@@ -50,7 +53,7 @@ A 300 s job with 3 billion examples and about 220 WAL bytes for each writes 27 G
 |---|---|---|
 | 10 s | Up to 100%, as deltas: a stored row is larger than its quantized push | 0.9 GB |
 | `3R`, the former rule | Up to 33% | 5.4 GB |
-| `6C`, kept | Up to 17% | 11 GB, or 2 minutes of the job's updates |
+| Six times the checkpoints' cost, kept | Up to 17% | 11 GB, or 2 minutes of the job's updates |
 | None | 0 | 27 GB |
 
 A restart within seconds and checkpoints of a few percent exclude each other there. We chose the writes, because every job pays for them, while a replay

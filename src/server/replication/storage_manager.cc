@@ -294,6 +294,8 @@ void StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
                              static_cast<double>(checkpoints_.estimate_checkpoint_cost(*replica)) /
                                  static_cast<double>(packed_bytes + 1));
   }
+  // Deltas of half of the rows' size are followed by a base.
+  cost_fraction = std::min(3 * cost_fraction, 1.0);
   sizes.checkpoint_cost_bytes =
       static_cast<uint64_t>(cost_fraction * static_cast<double>(row_bytes_));
   disk_budget_.set_shard_sizes(std::move(file_sizes), growth_bytes);

@@ -12,7 +12,7 @@ namespace spotps::server {
 struct StorageSizes {
   uint64_t row_bytes = 0;  // Of all replicas, packed as in checkpoints.
   uint64_t max_shard_bytes = 0;
-  // What checkpoints of all replicas would write, at most row_bytes.
+  // What checkpoints of all replicas would write, with their share of a merge; at most row_bytes.
   uint64_t checkpoint_cost_bytes = 0;
   // What the checkpoint files take beyond row_bytes, for rows that later deltas have replaced.
   uint64_t garbage_bytes = 0;
