@@ -1,6 +1,5 @@
 """Faults and membership changes for scarce_resources.py, and what each costs the job."""
 
-import shutil
 import subprocess
 import threading
 import time
@@ -26,7 +25,8 @@ def start_fault(cluster: "LimitedCluster", fault: str) -> None:
     else:
         cluster.kill_server(1)
         if fault == "lost-disk":
-            shutil.rmtree(cluster.directory / "server-1")
+            lost_directory = (cluster.directory / "server-1").rename(cluster.directory / "lost")
+            cluster.start_process("removal", ["rm", "-r", lost_directory])
         cluster.start_server(is_limited=True, index=1)
 
 
