@@ -65,8 +65,9 @@ delays nothing: its disk counts as a copy, and the other replicas serve the pull
 Each chunk of a replayed segment is retained and released like a segment, and an empty file's name records how far a segment has been released. Those files also show that a
 replay was interrupted. Only then, or on a small disk, does a replay write checkpoints, so an ordinary restart has become cheaper.
 
-Two versions failed `test_repeated_restarts.py`, which kills the servers whenever one has read 60 MiB. With thresholds that doubled, and then with ones that grew linearly, a loaded
-machine saved only 8 to 10 MiB in each attempt. The replay went on reading during a round of checkpoints, so the kill usually came before a large round had ended. A repeated replay now waits for each round.
+Three versions failed `test_repeated_restarts.py` on a loaded machine. It kills the servers whenever one has read 60 MiB. We first blamed the thresholds, and then the reads during a round of
+checkpoints: the thresholds now grow linearly, and a repeated replay waits for each round. The main cause was another. Each attempt staged a few updates in a recycled
+segment, whose unused 32 MiB every later replay searched for valid records. A server now recycles no segment until its replay has ended.
 
 `large_updates` of `tools/check-history` passes with its three bounds, with stalls of 3.4, 3.4 and 4.1 s: one run each, on 3 cores of an overloaded machine. The shorter cycle's part in that was not measured by itself.
 

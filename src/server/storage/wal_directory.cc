@@ -172,7 +172,7 @@ Status WalDirectory::start_segment(WalStream& stream) {
   std::unique_lock lock(mutex_);
   stream.segment = ++last_segment_;
   std::optional<SegmentNumber> spare;
-  if (!spare_segments_.empty()) {
+  if (stream.reuses_spares && !spare_segments_.empty()) {
     spare = spare_segments_.back();
     spare_segments_.pop_back();
   }

@@ -37,6 +37,7 @@ struct WalStream {
   RecordWriter writer;
   SegmentNumber segment = 0;  // The segment of the last record.
   bool has_open_segment = false;
+  bool reuses_spares = true;
 };
 
 // Consecutive records of a segment.

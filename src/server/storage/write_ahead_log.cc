@@ -133,6 +133,8 @@ void WriteAheadLog::start_write(Stream& stream) {
   }
   if (!is_long_lived) waiting_bytes_ -= group->payload_bytes;
   stream.write_start_time = context_.now();
+  // A replay reads all of an unclosed file, so each interrupted one would add a spare to the next.
+  stream.reuses_spares = is_recovered();
   context_.run_in_background([this, &stream, group] { return write_group(stream, *group); },
                              [this, &stream, group] { finish_write(stream, *group); });
 }
