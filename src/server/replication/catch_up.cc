@@ -11,11 +11,6 @@
 namespace spotps::server {
 namespace {
 
-// A transfer keeps up to one thread busy, here or on its source, so the job keeps three quarters.
-constexpr uint32_t kThreadsPerLargeTransfer = 4;
-// A smaller transfer mostly waits for its round trips.
-constexpr uint64_t kLargeTransferChunkCount = 16;
-
 Status insert_chunk(const pb::SnapshotReply& reply, const base::Buffer& payload,
                     table::ShardRows& rows) {
   if (base::hash_bytes(payload.span()) != reply.payload_checksum()) {
@@ -125,18 +120,12 @@ bool CatchUp::has_memory_for_transfer(const Replica& replica, protocol::ServerId
   return replicas_.get_memory().can_allocate(row_bytes);
 }
 
-bool CatchUp::has_threads_for_transfer() const {
-  const ServerOptions& options = context_.get_options();
-  const uint32_t large_count = std::ranges::count_if(transfers_, [&](const auto& entry) {
-    return entry.second->memory_bytes >= kLargeTransferChunkCount * options.snapshot_chunk_bytes;
-  });
-  return transfers_.size() < options.max_transfer_count &&
-         large_count < std::max(options.compute_pool.thread_count / kThreadsPerLargeTransfer, 1U);
-}
-
 void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
   const protocol::ShardId shard = replica->get_shard();
-  if (transfers_.contains(shard) || !has_threads_for_transfer()) return;
+  if (transfers_.contains(shard) ||
+      transfers_.size() >= context_.get_options().max_transfer_count) {
+    return;
+  }
   const std::optional<protocol::ServerId> source = find_source(*replica);
   if (!source || !has_memory_for_transfer(*replica, *source)) return;
   const auto transfer = std::make_shared<Transfer>(

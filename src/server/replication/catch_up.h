@@ -53,7 +53,6 @@ class CatchUp {
   std::optional<protocol::ServerId> find_source(const Replica& replica) const;
   uint64_t get_source_bytes(const Replica& replica, protocol::ServerId source) const;
   bool has_memory_for_transfer(const Replica& replica, protocol::ServerId source) const;
-  bool has_threads_for_transfer() const;
   void start_transfer(const std::shared_ptr<Replica>& replica);
   void query_holders(const std::vector<protocol::ShardId>& shards);
   bool is_request_lost(const Transfer& transfer) const;
