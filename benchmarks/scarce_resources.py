@@ -166,7 +166,7 @@ def report_progress(cluster: LimitedCluster, submitter: subprocess.Popen[bytes])
     """Returns when submitter has exited."""
     arguments = cluster.arguments
     previous = None
-    full_size_samples = []
+    full_size_samples: list[NDArray[np.float64]] = []
     while submitter.poll() is None:
         status = cluster.fetch_status()
         sample = np.array([time.monotonic(), status["committed_unit_count"],

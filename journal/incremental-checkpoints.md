@@ -30,6 +30,7 @@ checkpoint of a short cycle was a base. The cycle now counts three times the siz
 | A dirty bit in each row | Not built. Rows of 8 bytes have no spare bit, and clearing the bits writes to every row. |
 | A list of the changed hashes | Not built. It takes 8 bytes and a sort for each update. |
 | One bit for each range of hashes, four for each row | Kept. Sorted updates pass over it once. It adds a quarter of an unchanged row for each changed one. It does not exist before the first checkpoint, and is dropped once most rows have changed, so a job that deltas cannot help pays for it only briefly. |
+| That filter for `lr` | Removed. With 42M rows and uniform keys, an update of the filters alone took 22 to 24 ns on an overloaded machine, and 11 to 12 with a prefetch. Large tables of rows up to 16 bytes are not tracked. |
 | Reserve disk space for a delta by its estimate | Not built. An underestimate would need an abort. A delta reserves what a base would. |
 | Copy files for catch-up | Not built. They are up to a cycle behind, so the receiver would also need that WAL, which is several times the rows. The copy-on-write scan from memory remains the one way to read a shard, for checkpoints, catch-up, moves and exports. |
 
@@ -78,5 +79,19 @@ each cycle, so these show the gain of the longer cycle alone.
 
 | Disk | Disk bytes per pushed byte before | Now | Computed limit |
 |---|---|---|---|
-| 1,000 MiB | 7.2 to 7.6 | 5.7 | 4.3 |
-| `2R + 2 GiB` | | 3.0 | 2.5 |
+| 1,000 MiB | 7.2 to 7.6 | 5.7 | 4.2 |
+| `2R + 2 GiB` | | 3.0 | 2.4 |
+
+The computed limit gives the WAL all space but the rows and one shard, and leaves out its keys and padding, which add 0.1. With `--active-rows 100000`, 2.5% of the rows, the job
+wrote 2.1 to 2.2 in the 30 s after its first bases, which included no merge.
+
+With that disk and every process on 3 cores of an overloaded machine, commits never stopped for more than 0.6 s during a fault. A restart took 6 s at 53% of the rate, in one run.
+We tried limiting large shard copies to a quarter of a server's threads, in three alternating pairs. The noise exceeds any gain, so it was removed.
+
+| Share of the rate | Four copies at once, kept | One |
+|---|---|---|
+| Lost disk, 7 to 9 s | 67%, 49%, 78% | 63%, 80%, 53% |
+| Join, 5 to 7 s | 74%, 61%, 103% | 89%, 107%, 59% |
+| Drain, its first 2 s | 50%, 48%, 46% | 39%, 60%, and one unfinished run |
+
+Not measured: an idle machine, a table of billions of parameters against a small one, and the replay's rate.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace spotps::table {
 namespace {
 
@@ -20,6 +22,8 @@ void ChangeFilter::add_hashes(std::span<const uint64_t> hashes) {
   uint64_t* const words = words_.data();
   const uint64_t word_count = words_.size();
   uint64_t set_bit_count = set_bit_count_;
+  for (const uint64_t hash : hashes)
+    base::prefetch_line(&words[get_bit_index(hash, word_count) / kWordBitCount]);
   for (const uint64_t hash : hashes) {
     const uint64_t index = get_bit_index(hash, word_count);
     const uint64_t word = words[index / kWordBitCount];

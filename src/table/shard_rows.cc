@@ -339,7 +339,14 @@ uint64_t ShardRows::get_memory_bytes() const {
 }
 
 void ShardRows::restart_change_tracking() {
-  for (auto& [index, table] : tables_) table.changes = ChangeFilter(table.get_row_count());
+  // A larger filter costs a cache miss for each update, which is more than writing small rows does.
+  constexpr uint64_t kMaxCachedRowCount = uint64_t{1} << 18;
+  constexpr size_t kMaxSmallRowBytes = 16;
+  for (auto& [index, table] : tables_) {
+    const bool is_tracked =
+        table.get_row_bytes() > kMaxSmallRowBytes || table.get_row_count() <= kMaxCachedRowCount;
+    table.changes = is_tracked ? ChangeFilter(table.get_row_count()) : ChangeFilter();
+  }
 }
 
 uint64_t ShardRows::estimate_changed_bytes() const {
