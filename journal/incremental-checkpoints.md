@@ -86,7 +86,7 @@ The computed limit gives the WAL all space but the rows and one shard, and leave
 wrote 2.1 to 2.2 in the 30 s after its first bases, which included no merge.
 
 With that disk and every process on 3 cores of an overloaded machine, commits never stopped for more than 0.6 s during a fault. A restart took 6 s at 53% of the rate, in one run.
-We tried limiting large shard copies to a quarter of a server's threads, in three alternating pairs. The noise exceeds any gain, so it was removed.
+We tried limiting large shard copies to a quarter of a server's threads (`7e53c34a`), in three alternating pairs. The noise exceeds any gain, so it was removed.
 
 | Share of the rate | Four copies at once, kept | One |
 |---|---|---|
