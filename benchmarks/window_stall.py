@@ -62,8 +62,8 @@ def main() -> None:
     arguments.directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as directory:
         times_path = Path(directory, "times")
-        command = [sys.executable, "-m", "benchmarks.window_stall", f"--weights={arguments.weights}",
-                   f"--times-path={times_path}"]
+        command = [sys.executable, "-m", "benchmarks.window_stall",
+                   f"--weights={arguments.weights}", f"--times-path={times_path}"]
         run_command(SPOTPS_BINARY, "train", "--model=custom", "--no-in-flight-limit", "--clocks=12",
                     f"--table=dense:float32:{DENSE_DIMENSION}:{arguments.optimizer}",
                     f"--table=small:float32:{SMALL_SHAPE[1]}:adagrad",

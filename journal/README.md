@@ -57,6 +57,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Narrow rows](narrow-rows.md)
 - [Embedding rows on the wire and in servers](sparse-wire.md)
 - [The cost of a window's step](window-step.md)
+- [Dense layers on the wire](dense-wire.md)
 
 ## Workers and the network
 

@@ -1,11 +1,16 @@
 // The extension module spotps._native. spotps/worker.py converts arguments and documents the API.
 
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
+#include <cstdlib>
 #include <mutex>
 
+#include "base/free_memory.h"
 #include "binding_support.h"
 #include "client/runtime/encoded_access.h"
 #include "models/workload.h"
@@ -221,6 +226,15 @@ void bind_unit(py::module_& module) {
       .def("release", [](SharedUnit& shared) { shared.call(&Unit::release); });
 }
 
+// A framework frees the activations of each run, and would fault their pages in again for the next.
+void retain_freed_memory() {
+  constexpr std::array kSettings = {"GLIBC_TUNABLES", "MALLOC_MMAP_THRESHOLD_",
+                                    "MALLOC_TRIM_THRESHOLD_"};
+  if (base::has_address_space_limit() || std::ranges::any_of(kSettings, std::getenv)) return;
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 512 << 20);
+}
+
 Worker connect_worker(std::string coordinators, std::string credentials_directory, std::string name,
                       uint32_t pipeline_depth, bool drain_on_sigterm, std::string spot_notice,
                       std::string spot_notice_address, uint64_t coordinator_timeout_ms,
@@ -236,7 +250,11 @@ Worker connect_worker(std::string coordinators, std::string credentials_director
                         .coordinator_timeout = std::chrono::milliseconds(coordinator_timeout_ms),
                         .check_interrupt = check_signals,
                         .input_memory_bytes = input_memory_mib << 20};
-  return unwrap_result(call_without_gil([&] { return Worker::connect(std::move(options)); }));
+  Worker worker =
+      unwrap_result(call_without_gil([&] { return Worker::connect(std::move(options)); }));
+  if (accepts_runs && parse_spec(worker.get_job()).scheduling().max_run_length() > 1)
+    retain_freed_memory();
+  return worker;
 }
 
 std::unique_ptr<SharedUnit> take_unit(Worker& worker, bool is_blocking) {

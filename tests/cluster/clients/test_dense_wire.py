@@ -47,7 +47,8 @@ def test_layers_travel_in_8_bits_and_learn_alike(tmp_path):
     assert torch.equal(pulled_weights, exact_weights)
     weights, pulled_weights = train_layers(make_layers(), tmp_path / "default")
     assert 0 < (pulled_weights - weights).abs().max() < weights.abs().max() / 200
-    assert (weights - exact_weights).norm() < 0.05 * (exact_weights - make_layers()[0].weight).norm()
+    exact_change = exact_weights - make_layers()[0].weight
+    assert (weights - exact_weights).norm() < 0.05 * exact_change.norm()
 
 
 def test_frozen_layer_is_pulled_exactly(tmp_path):
