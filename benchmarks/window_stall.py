@@ -33,10 +33,11 @@ def run_worker(arguments: argparse.Namespace) -> None:
     gradients = generator.standard_normal((len(dense_keys), DENSE_DIMENSION), np.float32)
     with spotps.Worker() as worker, open(arguments.times_path, "a", 1) as times_file:
         for unit in worker.units():
-            if unit.partition == PARTITION_COUNT // 2:
-                if unit.clock == 0:
-                    descriptors = np.tile([*BLOCK_SHAPE, 1, -1], (len(dense_keys), 1))
-                    unit.assign("dense", dense_keys, np.hstack([gradients, descriptors]))
+            if unit.clock == 0:
+                part = slice(unit.partition, None, PARTITION_COUNT)
+                descriptors = np.tile([*BLOCK_SHAPE, 1, -1], (len(dense_keys[part]), 1))
+                unit.assign("dense", dense_keys[part], np.hstack([gradients[part], descriptors]))
+            elif unit.partition == PARTITION_COUNT // 2:
                 unit.pull("dense", dense_keys, bit_count=BIT_COUNT)
                 unit.update("dense", dense_keys, gradients, bit_count=BIT_COUNT)
                 unit.push()
