@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/shard_map.h"
+#include "server/replication/limited_runner.h"
 
 namespace spotps::server {
 namespace {
@@ -72,6 +73,8 @@ ReplicaSet::ReplicaSet(NodeContext& context, const RetainedLog& log, protocol::S
       log_(log),
       server_id_(server_id),
       on_progress_(std::move(on_progress)),
+      step_runner_(make_limited_runner(context.get_compute_pool().submit_task,
+                                       context.get_compute_pool().thread_count)),
       schema_(std::make_shared<table::TableSchema>(log.get_state().get_spec())),
       pool_(std::make_shared<table::MemoryPool>(context.get_options().table_segment_bytes)),
       memory_(context, pool_) {
@@ -91,7 +94,8 @@ std::shared_ptr<table::ShardRows> ReplicaSet::make_empty_rows() {
 
 std::shared_ptr<ShardExecutor> ReplicaSet::make_executor(
     std::shared_ptr<table::ShardRows> rows) const {
-  return std::make_shared<ShardExecutor>(std::move(rows), context_.get_compute_pool().submit_task);
+  return std::make_shared<ShardExecutor>(std::move(rows), context_.get_compute_pool().submit_task,
+                                         step_runner_);
 }
 
 void ReplicaSet::install_rows(Replica& replica, std::shared_ptr<table::ShardRows> rows,

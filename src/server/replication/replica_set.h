@@ -131,6 +131,8 @@ class ReplicaSet {
   const RetainedLog& log_;
   const protocol::ServerId server_id_;
   const std::function<void()> on_progress_;
+  // Any other compute task waits for at most one part of a step.
+  const TaskRunner step_runner_;
   const std::shared_ptr<const table::TableSchema> schema_;
   const std::shared_ptr<table::MemoryPool> pool_;
   MemoryBudget memory_;

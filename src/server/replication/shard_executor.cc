@@ -13,9 +13,11 @@ constexpr size_t kMaxDeferredStepCount = 4;
 
 }  // namespace
 
-ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner)
+ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner,
+                             TaskRunner step_runner)
     : rows_(std::move(rows)),
       compute_runner_(std::move(compute_runner)),
+      step_runner_(step_runner ? std::move(step_runner) : compute_runner_),
       sweep_(*rows_, &deferred_operations_),
       sizes_(measure_sizes()) {}
 
@@ -102,7 +104,7 @@ void ShardExecutor::queue_deferred_operations() {
 }
 
 void ShardExecutor::schedule_windowed_operations() {
-  compute_runner_([self = shared_from_this()] { self->run_windowed_operations(); });
+  step_runner_([self = shared_from_this()] { self->run_windowed_operations(); });
 }
 
 // Each part of a step is a compute task of its own, so that other tasks run in between.

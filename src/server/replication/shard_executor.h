@@ -39,7 +39,9 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
     uint64_t changed_bytes = 0;  // See ShardRows::estimate_changed_bytes.
   };
 
-  ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner);
+  // step_runner takes the compute tasks of detached tables; the default is compute_runner.
+  ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner compute_runner,
+                TaskRunner step_runner = nullptr);
   ~ShardExecutor();
 
   // task runs during a later call of run_queued_tasks.
@@ -79,6 +81,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
 
   const std::shared_ptr<table::ShardRows> rows_;
   const TaskRunner compute_runner_;
+  const TaskRunner step_runner_;
   // These belong to the thread that set is_running_.
   std::vector<table::Sweep::DeferredOperation> deferred_operations_;
   table::Sweep sweep_;
