@@ -74,4 +74,14 @@ embeddings travel in 8 bits, and the packing copies contiguous segments.
 The defaults for unknown models are more careful than `dcn`'s. Pushes have 8 bits. Vectors, buffers, frozen parameters and `adam` tables travel exactly, because one scale would hide their small values. Only a program that has
 imported `spotps.torch` takes runs by default: another may derive work from its partition, and would silently skip the rest of a run.
 
-PYTORCH_RESULTS
+The `dcn` network in PyTorch 2.13 with bfloat16 on AMX, for 100 epochs of 1M text rows; three workers and the whole cluster shared three cores. Each row has three consecutive intervals:
+
+| | Rows in a push | Network bytes for each example | Thousand examples per CPU-second of all processes | Hogwild on parsed input, batch 1,024 |
+|---|---|---|---|---|
+| Before, in float32 | 515 | 21,100 | 6.4, 6.6, 6.9 | 9.0, 9.1, 9.3 |
+| Runs and 8 bits | 3,300 to 5,100 | 1,000 to 1,300 | 16.9, 11.6, 12.0 | 24.2, 18.2, 17.9, just afterwards |
+| That, keeping freed memory | 3,000 to 5,000 | 1,000 to 1,400 | 15.2, 15.2, 20.5 | 16.7, 21.5, 20.8, at the same time |
+
+The last row has 71% to 99% of Hogwild's rate, and 86% on average, but Hogwild's own rate varied from 17 to 31 thousand within 20 minutes. **So the target of 80% needs a quiet machine to confirm it.**
+In a worker's profile, spotps's native module took 7%, and page faults about 3% until the heap kept a run's activations. oneDNN took 9% to compile kernels for each new number of rows, which runs vary.
+The coordinators and servers took 8 to 14 us for each example, of which much is a fixed cost of this small fleet. The loss of a large custom job with runs and 8 bits was not compared with one without.

@@ -71,8 +71,8 @@ A unit test compares the portable, AVX2 and AVX-512 code, and pins the hashes th
 With seeds 1 to 3, `dcn` on 500,000 rows had held-out log-losses of 0.48381, 0.48413 and 0.48407 with version 1's iteration, and 0.48366, 0.48421 and 0.48430 with version 2's.
 The servers of the first two pairs took 12.5 and 11.7 s of CPU time, against 7.3 and 6.5 s.
 
-**The cost of FMA:** the portable code calls `fmaf`, and is 30 times slower than without fusing; an x86 processor without FMA, which was not measured, is slower still.
-Its results are the same. If such servers matter, emulate the FMA in double vectors with rounding to odd.
+**The cost of FMA:** calling `fmaf` made the portable code 30 times slower than without fusing. On x86 it now multiplies and adds in double vectors, and calls `fmaf` only where
+rounding twice could differ. The bits are the same. It needs about 15 instructions for four products instead of 2; its time was not measured.
 
 **Row-wise AdaGrad** built its vector of 16 gradients lane by lane, because GCC unrolled the loop before it vectorized it. The profile has the gain; the bits are the same.
 
@@ -95,6 +95,22 @@ A pull that arrives during a step still waits for it: up to 570 ms here. On 24 s
 On all 32 cores, with 16 threads in each server and other load on the cores and the disk, the pushes showed no gain. Their 99th percentile was 94, 113 and 136 ms before, and 530, 122 and 128 ms
 after; we did not find the cause of the 530. The longest pull fell from 371, 341 and 261 ms to 127, 115 and 119 ms. The 50 ms target needs a quiet machine.
 
+## A queue for the step
+
+During a step, a replica's windowed tables are detached and get a queue of their own, with the step and their later operations. Other tables' pulls and updates pass them. Every table sees its operations in log order, so no result
+changes, no state is pending outside the rows, and there is no extra window of delay. A pull of dense rows still waits, as does everything behind a snapshot's task or behind four unfinished steps.
+
+Each row's step is one compute task. At first every replica had such a task queued, so each hop of a chain of sweeps waited for all of them, and three unfinished sweeps stop the log's application.
+A server now queues only as many as it has threads. `benchmarks/window_stall` with 20M weights, 6 clocks of 600 units and all processes on three cores, at a load average of about 180; three alternating runs, in ms:
+
+| | Small pull: p99 | Longest | Small push: p99 | Longest time without a small commit |
+|---|---|---|---|---|
+| The second queue | 148, 92, 73 | 272, 385, 252 | 117, 53, 211 | 465, 370, 407 |
+| That, with few parts queued | 17, 31, 24 | 35, 73, 46 | 46, 151, 64 | 68, 438, 128 |
+| One dense row, so no long step (one run) | 15 | 22 | 41 | 54 |
+
+Pulls now hardly notice a step. **The 50 ms for commits remain unshown:** this machine misses them without a step too. The 438 ms came from a slow push, whose cause we did not find.
+
 ## What failed
 
 - **The Gram iteration without a restart** needs a fifth fewer FMAs at 64 x 260. But its relative error against float64 was 2e-2 on matrices of low rank, where the plain iteration has 6e-5.
@@ -107,10 +123,8 @@ after; we did not find the cause of the 530. The longest pull fell from 371, 341
 
 The products are within 1.1 to 1.5 times their roofline, so further gains need less arithmetic, or fewer bytes. None of this is built.
 
-1. **Pulls that do not wait for a step.** At a window's end, move the gradient sum to a second buffer, and step into a second copy of the values on a background thread. Make that copy
-   visible at the next window's end, which waits if it is unfinished. That is a function of the log alone, so replicas agree. A snapshot must hold the pending sum, the seal must finish
-   both windows, and a pull must wait for one more window to keep the staleness bound. It costs two more values for each weight and one window of delay, which needs a quality test.
-   A smaller first step is a queue of its own for a shard's dense tables, so that pulls of embeddings pass a step.
+1. **Dense pulls that do not wait for a step.** A replica could answer with the previous window's encoded rows while the staleness bound allows it. They would be staler by the step's time, which is short
+   beside a run of a model that large.
 2. **Narrower blocks for PyTorch models.** A weight costs 900 FMAs in a block of 128 x 256, and about 280 in one of 64 x 512. Stored models depend on the packing, so this needs a new format version.
 3. **Fixed-point products.** Sums of 16-bit integers are exact in any order, so VNNI and the SSE2 baseline agree, at twice the FMA rate. The Gram iteration would need more restarts.
 4. **Embedding rows are now the largest cost.** Lookups are bound by cache misses, and checksums, copies and sockets, about 0.8 us, by bytes. Pushes of 8-bit rows with one scale, and one
