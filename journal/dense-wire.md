@@ -84,4 +84,6 @@ The `dcn` network in PyTorch 2.13 with bfloat16 on AMX, for 100 epochs of 1M tex
 
 The last row has 71% to 99% of Hogwild's rate, and 86% on average, but Hogwild's own rate varied from 17 to 31 thousand within 20 minutes. **So the target of 80% needs a quiet machine to confirm it.**
 In a worker's profile, spotps's native module took 7%, and page faults about 3% until the heap kept a run's activations. oneDNN took 9% to compile kernels for each new number of rows, which runs vary.
-The coordinators and servers took 8 to 14 us for each example, of which much is a fixed cost of this small fleet. The loss of a large custom job with runs and 8 bits was not compared with one without.
+The coordinators and servers took 8 to 14 us for each example, of which much is a fixed cost of this small fleet.
+
+A linear layer on embeddings, with 600,000 rows and one worker, had a held-out log-loss of 0.5193 with short runs and 8-bit embeddings, and 0.5190 without (one run each). No large custom job was compared.

@@ -2,7 +2,6 @@
 
 import copy
 
-import numpy as np
 import pytest
 
 import spotps
@@ -63,28 +62,32 @@ def test_quantized_table_is_refused(tmp_path):
         train_layers(make_layers(), tmp_path / "out", wire="int8")
 
 
+def compute_loss(network, examples):
+    return torch.nn.functional.binary_cross_entropy_with_logits(
+        network(examples)[:, 0], torch.from_numpy(examples.labels), reduction="sum")
+
+
 def test_runs_of_a_large_job_have_each_row_once(tmp_path):
     row_count = 600_000
     network = torch.nn.Sequential(spotps_torch.FieldEmbedding("factors", 8), torch.nn.Flatten(),
                                   spotps_torch.Dense("dense", torch.nn.Linear(39 * 8, 1)))
     tables = [*spotps_torch.make_tables(network), spotps.Table("counts", "int64", 2)]
     job = spotps.Job(tables, data=f"synthetic:rows={row_count}")
-    run_lengths, losses = [], []
+    run_lengths = []
     with spotps.LocalCluster(job, tmp_path / "out", arguments=["--order=time"]) as cluster:
         with cluster.connect_worker() as worker:
             assert worker.job.tables["factors"].is_quantized
             unit_count = worker.job.partition_count * worker.job.clock_count
             for unit in worker.units():
                 with spotps_torch.train_unit(network, unit):
-                    loss = torch.nn.functional.binary_cross_entropy_with_logits(
-                        network(unit.examples)[:, 0], torch.from_numpy(unit.examples.labels),
-                        reduction="sum")
-                    loss.backward()
+                    compute_loss(network, unit.examples).backward()
                 unit.update("counts", [0], [[len(unit.examples), unit.run_length]])
                 unit.push()
                 run_lengths.append(unit.run_length)
-                losses.append(loss.item() / len(unit.examples))
         model = cluster.wait(DEFAULT_TIMEOUT_SECONDS)
     assert model["counts"].lookup([0]).tolist() == [[row_count, unit_count]]
     assert max(run_lengths) > 1
-    assert np.mean(losses[-50:]) < 0.52  # The best constant has 0.56.
+    spotps_torch.attach_model(network, model)
+    examples = next(spotps.read_examples("synthetic:rows=50000,held_out", row_count=50000))
+    # Without runs and quantization it is 0.5190, and the best constant's is 0.562.
+    assert compute_loss(network, examples) / len(examples) < 0.521
