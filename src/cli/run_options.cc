@@ -46,6 +46,18 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
   add_job_id_option(command, options.job_id,
                     "Finish this job on its recorded input, with another --output or other paths")
       ->group(kGroup);
+  command
+      .add_option_function<double>(
+          "--snapshot-interval-seconds",
+          [&options](double seconds) { options.snapshot_interval = base::from_seconds(seconds); },
+          "Time between the snapshots in --output; 0 for none")
+      ->default_str(fmt::to_string(base::to_seconds(options.snapshot_interval)))
+      ->check(make_number_validator(0))
+      ->group(kGroup);
+  command
+      .add_flag("--restore", options.restores_snapshot,
+                "Continue from the newest snapshot, although the cluster still has the job")
+      ->group(kGroup);
   auto* validation =
       command
           .add_option("--validation", options.validation_paths,

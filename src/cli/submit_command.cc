@@ -17,6 +17,7 @@
 #include "submit/resume/job_resume.h"
 #include "submit/resume/model_identity.h"
 #include "submit/run_job.h"
+#include "submit/snapshots/restore.h"
 #include "submit/training/init_model.h"
 
 namespace spotps::cli {
@@ -39,6 +40,8 @@ Result<pb::JobSpec> resume_spec(const submit::JobCommand& command, const pb::Job
 // A new job is planned while no coordinator answers. Its errors count only once it is known that
 // the cluster has no job to resume.
 Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
+  ASSIGN_OR_RETURN(const auto restored_spec, submit::plan_restore_on_cluster(command));
+  if (restored_spec) return *restored_spec;
   submit::RunOptions first_contact = command.run;
   if (command.run.job_id == 0) {
     first_contact.outage_timeout = std::min(first_contact.outage_timeout, rpc::kReplyTimeout);
@@ -107,6 +110,8 @@ Status submit_job(const SubmitOptions& options) {
     if (!spec.ok() && !(ticket && spec.status().code() == submit::kOtherJobUnfinished))
       return spec.status();
     status = spec.ok() ? submit::run_job(run, *spec) : Status(submit::kPlanOutdated, "");
+    // The next job may be that of a duplicate of this command.
+    if (spec.ok()) run.restores_snapshot = false;
   } while (status.code() == submit::kPlanOutdated);
   if (status.ok() || has_ended) {
     RETURN_IF_ERROR(base::get_posix_file_system().remove_path(run.scratch_directory));

@@ -18,6 +18,7 @@
 #include "submit/planning/job_settings.h"
 #include "submit/publication/job_output.h"
 #include "submit/run_job.h"
+#include "submit/snapshots/snapshot_store.h"
 
 namespace spotps::cli {
 namespace {
@@ -92,7 +93,9 @@ Status run_train(TrainArguments& arguments) {
   run.output_directory = std::filesystem::weakly_canonical(
       std::filesystem::absolute(run.output_directory, error), error);
   if (error) return make_errno_error("resolve", "--output");
-  run.discard_instruction = "delete " + get_state_directory(run.output_directory);
+  run.discard_instruction =
+      fmt::format("delete {} and any {}", get_state_directory(run.output_directory),
+                  submit::SnapshotStore(run).locate_snapshot(""));
   LaunchOptions& launch = arguments.launch;
   launch.output_directory = run.output_directory;
   // The workers of a custom model can also be started elsewhere.

@@ -23,8 +23,8 @@ class WorkerLoader {
   WorkerLoader(std::shared_ptr<client::WorkerRuntime> runtime, pb::JobSpec spec)
       : thread_([this, runtime = std::move(runtime),
                  spec = std::move(spec)](const std::stop_token& stop_token) {
-          Result<LoadUnits> units =
-              LoadUnits::open(spec.init_model_location(), spec, {kWorkerRetryTimeout, stop_token});
+          Result<LoadUnits> units = LoadUnits::open_for_load(get_load_location(spec), spec,
+                                                             {kWorkerRetryTimeout, stop_token});
           if (!units.ok()) return log_failure(units.status());
           loader_.emplace(runtime, spec, *std::move(units), log_failure);
         }) {}
@@ -32,7 +32,7 @@ class WorkerLoader {
  private:
   static void log_failure(const Status& error) {
     if (error.code() == ErrorCode::kAborted) return;
-    spdlog::warn("this worker does not load --init-model: {}", error.message());
+    spdlog::warn("this worker does not load the initial rows: {}", error.message());
   }
 
   std::optional<ModelLoader> loader_;
@@ -48,6 +48,20 @@ void scale_accumulators(float scale, const pb::TableSpec& table, std::byte* stat
     const float scaled = std::min(accumulator * scale, std::max(accumulator, 1e36F));
     std::memcpy(state, &scaled, sizeof(scaled));
     state += state_count * sizeof(float);
+  }
+}
+
+void adjust_initial_row(const pb::JobSpec& spec, TableId table, const protocol::RowLayout& layout,
+                        uint64_t key, std::byte* row) {
+  if (table == kModelTable && std::ranges::binary_search(spec.init_reset_keys(), key)) {
+    std::memset(row, 0, layout.row_bytes);
+  }
+  if (spec.init_accumulator_scale() > 0) {
+    scale_accumulators(spec.init_accumulator_scale(), spec.tables(table),
+                       row + layout.state_offset);
+  }
+  if (spec.init_model_scale() > 0) {
+    scale_prediction(spec.init_model_scale(), {row, layout.dimension * sizeof(float)});
   }
 }
 
@@ -106,18 +120,12 @@ Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) co
     for (size_t offset = 0; offset < records.size(); offset += record_bytes, ++row_index) {
       keys[row_index] = table::load_unaligned<uint64_t>(&records[offset]);
       std::byte* const row = rows.data() + row_index * layout.row_bytes;
-      protocol::convert_row_for_next_run(previous_layout, &records[offset + table::kKeyBytes],
-                                         layout, row);
-      if (table == kModelTable &&
-          std::ranges::binary_search(spec_.init_reset_keys(), keys[row_index])) {
-        std::memset(row, 0, layout.row_bytes);
-      }
-      if (spec_.init_accumulator_scale() > 0) {
-        scale_accumulators(spec_.init_accumulator_scale(), spec_.tables(table),
-                           row + layout.state_offset);
-      }
-      if (spec_.init_model_scale() > 0) {
-        scale_prediction(spec_.init_model_scale(), {row, layout.dimension * sizeof(float)});
+      const std::byte* const previous_row = &records[offset + table::kKeyBytes];
+      if (spec_.has_restore()) {
+        std::memcpy(row, previous_row, layout.row_bytes);
+      } else {
+        protocol::convert_row_for_next_run(previous_layout, previous_row, layout, row);
+        adjust_initial_row(spec_, table, layout, keys[row_index], row);
       }
     }
   }
@@ -129,7 +137,7 @@ Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) co
 std::shared_ptr<void> start_worker_loader(std::shared_ptr<client::WorkerRuntime> runtime) {
   pb::JobSpec spec;
   SPOTPS_CHECK(spec.ParseFromString(runtime->get_layout().info.serialized_spec));
-  if (spec.init_model_location().empty()) return nullptr;
+  if (get_load_location(spec).empty()) return nullptr;
   return std::make_shared<WorkerLoader>(std::move(runtime), std::move(spec));
 }
 

@@ -4,6 +4,7 @@
 
 #include "protocol/loss_trend.h"
 #include "protocol/quality.h"
+#include "protocol/restored_job.h"
 #include "protocol/shard_map.h"
 #include "protocol/spec_version.h"
 #include "protocol/training_clocks.h"
@@ -172,7 +173,13 @@ void JobState::apply_record(const pb::LogRecord& record) {
       end_job(pb::PHASE_FAILED, record.job_failed().reason());
       break;
     case pb::LogRecord::kJobCancelled:
-      end_job(pb::PHASE_CANCELLED, "an operator cancelled the job");
+      end_job(pb::PHASE_CANCELLED, record.job_cancelled().is_replaced()
+                                       ? kReplacedJobReason
+                                       : "an operator cancelled the job");
+      break;
+    case pb::LogRecord::kSnapshotStarted:
+      *fields_.mutable_latest_snapshot()->mutable_request() = record.snapshot_started();
+      fields_.mutable_latest_snapshot()->set_log_index(log_index);
       break;
     case pb::LogRecord::BODY_NOT_SET:
       SPOTPS_CHECK(false && "the log has a record of a newer release");
@@ -183,6 +190,26 @@ void JobState::finish_batch(std::string_view serialized_batch) {
   fields_.set_log_index(get_log_index() + 1);
   fields_.set_log_hash(base::hash_bytes(serialized_batch));
   if (get_log_index() == get_sealed_index()) fields_.set_sealed_hash(get_log_hash());
+  if (get_log_index() == get_latest_snapshot().log_index()) record_snapshot_point();
+}
+
+void JobState::record_snapshot_point() {
+  pb::SnapshotPoint& snapshot = *fields_.mutable_latest_snapshot();
+  snapshot.set_log_hash(get_log_hash());
+  snapshot.set_committed_unit_count(get_committed_unit_count());
+  pb::JobTotals& totals = *snapshot.mutable_totals();
+  *totals.mutable_training() = get_totals();
+  *totals.mutable_validation() = get_validation_totals();
+  *totals.mutable_loss_trend() = get_loss_trend();
+  *totals.mutable_counters() = get_counters();
+}
+
+int64_t JobState::get_window_number() const {
+  // The rows of a snapshot have the sums of a window that is still open after the load.
+  const Clock clock = get_spec().has_restore()
+                          ? std::max(get_min_clock(), get_first_clock(get_spec()))
+                          : get_min_clock();
+  return protocol::get_window_number(get_spec(), clock, get_committed_unit_count());
 }
 
 bool JobState::is_server_known(const std::string& name) const {
@@ -213,6 +240,7 @@ uint32_t JobState::get_unit_count(Clock clock) const {
 
 bool JobState::is_committed(UnitId unit) const {
   if (unit.clock < get_min_clock()) return true;
+  if (unit.clock != kLoadClock && unit.clock < get_first_clock(get_spec())) return true;
   const auto entry = open_clocks_.find(unit.clock);
   return entry != open_clocks_.end() && entry->second.is_committed.at(unit.partition);
 }
@@ -241,9 +269,22 @@ void JobState::create_job(const pb::JobSpec& spec) {
   *created.fields_.mutable_spec() = spec;
   created.fields_.set_phase(pb::PHASE_RUNNING);
   created.fields_.set_created_index(get_log_index() + 1);
-  created.fields_.set_min_clock(spec.load_unit_count() > 0 ? kLoadClock : 0);
+  created.fields_.set_min_clock(spec.load_unit_count() > 0 ? kLoadClock : get_first_clock(spec));
   created.decided_attempts_.insert(0, make_attempt_id(get_term().term(), 1));
   *this = std::move(created);
+  if (spec.has_restore()) restore_progress();
+}
+
+void JobState::restore_progress() {
+  const pb::JobSpec& spec = get_spec();
+  pb::JobTotals totals;
+  SPOTPS_CHECK(totals.ParseFromString(spec.restore().totals()));
+  *fields_.mutable_totals() = totals.training();
+  *fields_.mutable_validation_totals() = totals.validation();
+  *fields_.mutable_loss_trend() = totals.loss_trend();
+  *fields_.mutable_counters() = totals.counters();
+  fields_.set_committed_unit_count(count_restored_units(spec));
+  visit_restored_units(spec, get_first_clock(spec), [this](UnitId unit) { mark_committed(unit); });
 }
 
 void JobState::add_known_server(const std::string& name) {
@@ -335,7 +376,7 @@ void JobState::mark_committed(UnitId unit) {
   while (!open_clocks_.empty()) {
     const auto& [clock, lowest] = *open_clocks_.begin();
     if (clock != get_min_clock() || lowest.committed_count < lowest.is_committed.size()) break;
-    fields_.set_min_clock(clock + 1);
+    fields_.set_min_clock(clock == kLoadClock ? get_first_clock(get_spec()) : clock + 1);
     open_clocks_.erase(open_clocks_.begin());
   }
 }

@@ -69,10 +69,15 @@ class JobState {
     return fields_.scheduler_checkpoint();
   }
 
+  const pb::SnapshotPoint& get_latest_snapshot() const { return fields_.latest_snapshot(); }
+
   // The lowest incomplete clock: kLoadClock during a warm start, clock_count at the end.
   Clock get_min_clock() const { return fields_.min_clock(); }
 
-  // Excludes load units.
+  // Grows whenever the windowed optimizers take a step.
+  int64_t get_window_number() const;
+
+  // Includes restored units, and excludes load units.
   uint64_t get_committed_unit_count() const { return fields_.committed_unit_count(); }
 
   // The n of the delay-tolerant optimizer: examples trained on, or units if they report none.
@@ -96,6 +101,8 @@ class JobState {
   };
 
   void create_job(const pb::JobSpec& spec);
+  void restore_progress();
+  void record_snapshot_point();
   void add_known_server(const std::string& name);
   void resume_job(const pb::JobResumed& record);
   void end_job(pb::JobPhase phase, const std::string& failure_reason);

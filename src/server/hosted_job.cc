@@ -103,6 +103,7 @@ pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   pulls_.check_all_pulls();
   retained_pulls_.drop_decided_attempts(log_);
   stages_.run_maintenance();
+  replicas_.get_snapshot_scans().run_maintenance();
   snapshots_.release_idle_sessions();
   exports_.run_maintenance();
 

@@ -9,18 +9,23 @@
 #include "base/text_format.h"
 #include "client/job_status.h"
 #include "data/parallel_scan.h"
+#include "models/store/load_units.h"
 #include "models/unit_layout.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
 #include "protocol/job_state.h"
+#include "protocol/restored_job.h"
 #include "protocol/spec_version.h"
 #include "submit/evaluation/validation_copy.h"
 #include "submit/job_errors.h"
 #include "submit/publication/job_output.h"
 #include "submit/publication/job_results.h"
+#include "submit/publication/mount_watchdog.h"
 #include "submit/resume/job_command.h"
 #include "submit/resume/job_upgrade.h"
 #include "submit/resume/model_identity.h"
+#include "submit/snapshots/snapshot_store.h"
+#include "submit/snapshots/snapshot_writer.h"
 #include "submit/training/divergence.h"
 #include "submit/training/init_model.h"
 #include "submit/training/progress_display.h"
@@ -125,7 +130,7 @@ class JobRunner {
                                                  ? resume_job(latest_job, requested_spec)
                                                  : submit_job(requested_spec));
     Status status = train_and_export(spec);
-    if (status.code() == kJobCancelled) remove_job_files(spec);
+    if (status.code() == kJobCancelled || status.code() == kModelRejected) clean_up_ended_job(spec);
     return status;
   }
 
@@ -166,9 +171,34 @@ class JobRunner {
   }
 
  private:
+  // The job that replaces this one needs its files.
+  void clean_up_ended_job(const pb::JobSpec& spec) {
+    const Result<pb::JobReply> job = client_.fetch_job(0, kOptionalRequestTimeout);
+    if (job.ok() && (job->failure_reason() == protocol::kReplacedJobReason ||
+                     std::ranges::count(job->spec().restore().previous_job_ids(), job_id_) > 0)) {
+      return;
+    }
+    remove_job_files(spec);
+    if (job.ok()) remove_job_snapshots(options_, spec);
+  }
+
+  Status train_with_snapshots(const pb::JobSpec& spec, const ValidationPrefetch& validation) {
+    if (options_.snapshot_interval == base::Duration::zero())
+      return wait_until_sealed(spec, validation);
+    std::optional<BackgroundTask<void>> writer;
+    writer.emplace(options_, [&](const RunOptions& options) {
+      write_snapshots(options, spec, workload_, options.snapshot_interval - unsaved_time_);
+    });
+    Status status = wait_until_sealed(spec, validation);
+    const MountWatchdog watchdog(options_);  // The writer may be blocked.
+    writer.reset();
+    return status;
+  }
+
   Status train_and_export(const pb::JobSpec& spec) {
     ValidationPrefetch validation(options_, spec, workload_);
-    RETURN_IF_ERROR(wait_until_sealed(spec, validation));
+    measurements_.restored_unit_count = protocol::count_restored_units(spec);
+    RETURN_IF_ERROR(train_with_snapshots(spec, validation));
     ASSIGN_OR_RETURN(pb::JobReply job, client_.fetch_job(spec.job_id(), options_.outage_timeout));
     RETURN_IF_ERROR(check_job_phase(job));
     job.mutable_spec()->set_workload(spec.workload());
@@ -180,6 +210,7 @@ class JobRunner {
     // The log may have other files for a sealed job than this command has used.
     if (status.ok()) remove_job_files(spec);
     warn_if_unfinished(status);
+    remove_all_snapshots(options_);
     return {};
   }
 
@@ -218,6 +249,9 @@ class JobRunner {
       remove_job_files(spec);
       return make_outdated_plan_error(latest_job_id);
     }
+    pb::JobTotals restored_totals;
+    restored_totals.ParseFromString(spec.restore().totals());
+    measurements_.resumed_example_count = restored_totals.training().example_count();
     spdlog::info("job {}: {} partitions, {} clocks, staleness bound {}", spec.job_id(),
                  spec.partition_count(), spec.clock_count(), spec.staleness_bound());
     return spec;
@@ -259,6 +293,7 @@ class JobRunner {
     }
     ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id()));
     measurements_.resumed_example_count = status.totals().example_count();
+    unsaved_time_ = base::from_seconds(status.counters().training_seconds());
     spdlog::info("resuming job {} with {} of {} units committed", spec.job_id(),
                  status.committed_unit_count(), client::get_total_unit_count(status));
     return spec;
@@ -281,13 +316,13 @@ class JobRunner {
         measurements_.warm_start_seconds = get_seconds_since(start_time);
         last_loading_time = now;
         if (status.loader_count() > 0) last_worker_loader_time = now;
-        if (!loader && (spec.init_model_location().empty() ||
+        if (!loader && (models::get_load_location(spec).empty() ||
                         now - last_worker_loader_time > kWorkerLoaderTimeout)) {
           loader.emplace(options_,
                          [&](const RunOptions& options) { return load_warm_start(options, spec); });
         }
         if (loader && loader->has_value()) {
-          RETURN_IF_ERROR(pause_on_error(spec.job_id(), loader->take_value()));
+          RETURN_IF_ERROR(pause_on_error(spec, loader->take_value()));
         }
       }
       RETURN_IF_ERROR(stop_if_diverged(spec, status));
@@ -298,13 +333,15 @@ class JobRunner {
   }
 
   // Releases the workers, which cannot go on without this command.
-  Status pause_on_error(uint64_t job_id, const Status& status) {
+  Status pause_on_error(const pb::JobSpec& spec, const Status& status) {
     if (status.ok() || status.code() == ErrorCode::kAborted) return status;
-    const auto job =
-        client_.control_job(job_id,
-                            client::make_control_request(pb::ControlRequest::PAUSE,
-                                                         "--init-model: " + status.message()),
-                            kOptionalRequestTimeout);
+    const std::string reason =
+        spec.has_restore()
+            ? status.message() + "; if that snapshot stays unreadable, --restore chooses another"
+            : "--init-model: " + status.message();
+    const auto job = client_.control_job(
+        spec.job_id(), client::make_control_request(pb::ControlRequest::PAUSE, reason),
+        kOptionalRequestTimeout);
     if (job.ok()) RETURN_IF_ERROR(check_job_phase(*job));
     return status;
   }
@@ -388,7 +425,9 @@ class JobRunner {
                           "resume it, or {} to discard it.",
                           job_id, job.failure_reason(), options_.discard_instruction);
       case pb::PHASE_CANCELLED:
-        return make_error(kJobCancelled, "job {} was cancelled", job_id);
+        return make_error(
+            kJobCancelled, "job {} was cancelled{}", job_id,
+            job.failure_reason() == protocol::kReplacedJobReason ? " by --restore" : "");
       case pb::PHASE_FAILED:
         return make_error(kModelRejected, "the job failed: {}", job.failure_reason());
       default:
@@ -403,6 +442,8 @@ class JobRunner {
   pb::Workload workload_;
   RunMeasurements measurements_;
   bool is_training_delayed_ = false;
+  // The most training time before this command that no snapshot may include.
+  base::Duration unsaved_time_{};
 };
 
 }  // namespace
@@ -439,6 +480,7 @@ Result<uint64_t> confirm_published_model(const RunOptions& options) {
     warn_if_unfinished(finish_job_if_sealed(options, model->metadata));
   }
   RETURN_IF_ERROR(check_model_identity(options, model->metadata, location));
+  remove_all_snapshots(options);  // That command may have crashed.
   base::print_diagnostic("This command has already published its model.\nModel: {}\n", location);
   return model->metadata.job_id();
 }

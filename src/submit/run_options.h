@@ -46,6 +46,8 @@ struct RunOptions {
   CommandIdentity command_identity;
   uint64_t job_id = 0;  // --job-id. If it is not 0, the command finishes this job or fails.
   pb::WorkerPrices prices;
+  base::Duration snapshot_interval = std::chrono::minutes(10);  // 0 for no snapshots.
+  bool restores_snapshot = false;                               // --restore
   // The longest time without an active coordinator, or without any holder of a shard at export.
   base::Duration outage_timeout = std::chrono::minutes(10);
   // The origin of the report's wall_seconds.

@@ -20,9 +20,10 @@ bool are_floats_finite(const std::byte* floats, size_t float_count) {
 
 }  // namespace
 
-std::string make_part_name(size_t table_index, protocol::ShardId shard,
+std::string make_part_name(size_t part_index, size_t table_count, protocol::ShardId shard,
                            std::string_view name_suffix) {
-  return fmt::format("table{}-shard{:04}{}.npy", table_index, shard, name_suffix);
+  return fmt::format("table{}-shard{:04}{}{}.npy", part_index % table_count, shard,
+                     part_index < table_count ? "" : "-omitted", name_suffix);
 }
 
 std::string make_part_suffix(uint64_t job_id, std::string_view writer_name, uint64_t nonce) {
@@ -38,14 +39,19 @@ bool is_part_of_job(const std::string& file_name, uint64_t job_id) {
          file_name.find(fmt::format("-job{}-", job_id)) != std::string::npos;
 }
 
-std::span<std::byte> keep_exported_records(const pb::TableSpec& spec,
-                                           std::span<std::byte> records) {
+std::span<std::byte> keep_exported_records(const pb::TableSpec& spec, std::span<std::byte> records,
+                                           std::vector<std::byte>* omitted_records) {
   const protocol::RowLayout layout = protocol::make_row_layout(spec);
   if (!layout.has_metadata) return records;
   const size_t record_bytes = get_record_bytes(layout);
   size_t kept_bytes = 0;
   for (size_t offset = 0; offset < records.size(); offset += record_bytes) {
-    if (!protocol::is_row_exported(spec, layout, &records[offset + kKeyBytes])) continue;
+    if (!protocol::is_row_exported(spec, layout, &records[offset + kKeyBytes])) {
+      if (omitted_records == nullptr) continue;
+      const std::span<const std::byte> record = records.subspan(offset, record_bytes);
+      omitted_records->insert(omitted_records->end(), record.begin(), record.end());
+      continue;
+    }
     if (kept_bytes != offset) std::memcpy(&records[kept_bytes], &records[offset], record_bytes);
     kept_bytes += record_bytes;
   }
@@ -71,13 +77,7 @@ class ShardWriter::PartWriter {
     part_.set_file(name);
   }
 
-  Status append_records(std::span<std::byte> records) {
-    if (records.size() % record_bytes_ != 0) {
-      return make_error(ErrorCode::kDataLoss, "got {} bytes of table {}; expected a multiple of {}",
-                        records.size(), spec_.name(), record_bytes_);
-    }
-    records = keep_exported_records(spec_, records);
-    if (records.empty()) return {};
+  Status append_records(std::span<const std::byte> records) {
     RETURN_IF_ERROR(check_finite(records));
     if (!file_) {
       ASSIGN_OR_RETURN(file_, directory_.create_file(part_.file()));
@@ -140,8 +140,12 @@ class ShardWriter::PartWriter {
 };
 
 ShardWriter::ShardWriter(object_store::Directory& directory, const TableSpecs& tables,
-                         protocol::ShardId shard, std::string name_suffix)
-    : directory_(directory), tables_(tables), shard_(shard), name_suffix_(std::move(name_suffix)) {}
+                         protocol::ShardId shard, std::string name_suffix, bool keeps_all_rows)
+    : directory_(directory),
+      tables_(tables),
+      shard_(shard),
+      name_suffix_(std::move(name_suffix)),
+      keeps_all_rows_(keeps_all_rows) {}
 
 ShardWriter::~ShardWriter() = default;
 
@@ -150,24 +154,39 @@ Status ShardWriter::append_records(uint32_t table_index, std::span<std::byte> re
     return make_error(ErrorCode::kDataLoss, "table_index is {}; expected less than {}", table_index,
                       tables_.size());
   }
-  std::unique_ptr<PartWriter>& writer = parts_[table_index];
+  const pb::TableSpec& spec = tables_[static_cast<int>(table_index)];
+  const size_t record_bytes = get_record_bytes(protocol::make_row_layout(spec));
+  if (records.size() % record_bytes != 0) {
+    return make_error(ErrorCode::kDataLoss, "got {} bytes of table {}; expected a multiple of {}",
+                      records.size(), spec.name(), record_bytes);
+  }
+  std::vector<std::byte> omitted_records;
+  records = keep_exported_records(spec, records, keeps_all_rows_ ? &omitted_records : nullptr);
+  RETURN_IF_ERROR(append_to_part(table_index, records));
+  return append_to_part(tables_.size() + table_index, omitted_records);
+}
+
+Status ShardWriter::append_to_part(uint32_t part_index, std::span<const std::byte> records) {
+  if (records.empty()) return {};
+  std::unique_ptr<PartWriter>& writer = parts_[part_index];
   if (!writer) {
-    writer =
-        std::make_unique<PartWriter>(directory_, tables_[static_cast<int>(table_index)],
-                                     make_part_name(table_index, shard_, name_suffix_), shard_);
+    writer = std::make_unique<PartWriter>(
+        directory_, tables_[static_cast<int>(part_index) % tables_.size()],
+        make_part_name(part_index, tables_.size(), shard_, name_suffix_), shard_);
   }
   return writer->append_records(records);
 }
 
 Status ShardWriter::finish_tables_before(uint32_t table_index) {
   for (const auto& [index, writer] : parts_) {
-    if (index < table_index && writer->has_open_file()) RETURN_IF_ERROR(writer->finish().status());
+    if (index % tables_.size() >= table_index || !writer->has_open_file()) continue;
+    RETURN_IF_ERROR(writer->finish().status());
   }
   return {};
 }
 
 Result<std::vector<pb::ModelPart>> ShardWriter::finish() {
-  std::vector<pb::ModelPart> parts(tables_.size());
+  std::vector<pb::ModelPart> parts(keeps_all_rows_ ? 2 * tables_.size() : tables_.size());
   for (const auto& [index, writer] : parts_) {
     ASSIGN_OR_RETURN(parts[index], writer->finish());
   }

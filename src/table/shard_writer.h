@@ -17,7 +17,8 @@ namespace spotps::table {
 // A verdict on the model, so no store or peer may produce it. It never leaves its process.
 inline constexpr ErrorCode kValueNotFinite{110};
 
-std::string make_part_name(size_t table_index, protocol::ShardId shard,
+// part_index is an index into the result of ShardWriter::finish.
+std::string make_part_name(size_t part_index, size_t table_count, protocol::ShardId shard,
                            std::string_view name_suffix);
 
 // Returns a name_suffix that no other write uses, so that a delayed writer cannot replace a part.
@@ -32,7 +33,9 @@ std::string make_staging_directory_name(uint64_t nonce);
 bool is_part_of_job(const std::string& file_name, uint64_t job_id);
 
 // Moves the packed records that are admitted and have not expired to the front, and returns them.
-std::span<std::byte> keep_exported_records(const pb::TableSpec& spec, std::span<std::byte> records);
+// Appends the others to omitted_records, if given.
+std::span<std::byte> keep_exported_records(const pb::TableSpec& spec, std::span<std::byte> records,
+                                           std::vector<std::byte>* omitted_records = nullptr);
 
 // The limit on the keys of one LookupRequest.
 size_t get_max_lookup_key_count(const pb::TableSpec& spec);
@@ -43,9 +46,10 @@ class ShardWriter {
  public:
   using TableSpecs = google::protobuf::RepeatedPtrField<pb::TableSpec>;
 
-  // directory and tables must outlive the writer.
+  // directory and tables must outlive the writer. With keeps_all_rows, the records that a model
+  // omits are written to parts of their own.
   ShardWriter(object_store::Directory& directory, const TableSpecs& tables, protocol::ShardId shard,
-              std::string name_suffix = "");
+              std::string name_suffix = "", bool keeps_all_rows = false);
   ~ShardWriter();
 
   // Appends packed records, without those that are not admitted or have expired; it overwrites
@@ -56,17 +60,21 @@ class ShardWriter {
   // Finishes the files of the earlier tables, which frees their buffers. They take no more records.
   Status finish_tables_before(uint32_t table_index);
 
-  // Makes the files durable and returns one part for each table; a part without rows has no file.
+  // Makes the files durable and returns one part for each table, followed with keeps_all_rows by
+  // one more for each table. A part without rows has no file.
   Result<std::vector<pb::ModelPart>> finish();
 
  private:
   class PartWriter;
 
+  Status append_to_part(uint32_t part_index, std::span<const std::byte> records);
+
   object_store::Directory& directory_;
   const TableSpecs& tables_;
   const protocol::ShardId shard_;
   const std::string name_suffix_;
-  std::map<uint32_t, std::unique_ptr<PartWriter>> parts_;  // Of the tables that have had records.
+  const bool keeps_all_rows_;
+  std::map<uint32_t, std::unique_ptr<PartWriter>> parts_;  // Those that have records.
 };
 
 }  // namespace spotps::table

@@ -15,6 +15,7 @@
 #include "submit/resume/job_resume.h"
 #include "submit/resume/model_identity.h"
 #include "submit/run_job.h"
+#include "submit/snapshots/restore.h"
 #include "submit/training/init_model.h"
 
 namespace spotps::cli {
@@ -144,16 +145,52 @@ Status remove_pending_nodes(const std::string& state_directory) {
   return {};
 }
 
+// After a crash in between, the rest must be taken neither for a job nor for a user's files.
+Status mark_nodes_as_pending(const std::string& state_directory) {
+  ASSIGN_OR_RETURN(const bool has_job, submit::check_path_exists(state_directory + kLayoutFile));
+  if (!has_job) return {};
+  base::FileSystem& file_system = base::get_posix_file_system();
+  RETURN_IF_ERROR(
+      file_system.rename_path(state_directory + kLayoutFile, state_directory + kPendingLayoutFile));
+  return file_system.sync_directory(state_directory);
+}
+
+// Without any coordinator's files, the nodes would form a new cluster and start the job again.
+Result<bool> has_commit_log(const std::string& state_directory) {
+  base::FileSystem& file_system = base::get_posix_file_system();
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(state_directory));
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    if (!name.starts_with("coordinator-") && !name.starts_with("etcd-")) return false;
+    const auto files = file_system.list_directory(state_directory + "/" + name);
+    return !files.ok() || !files->empty();
+  });
+}
+
+// Returns nullopt unless a snapshot is to be restored, in place of any unfinished job.
+Result<std::optional<pb::JobSpec>> plan_restore(const submit::JobCommand& command, bool has_job) {
+  const std::string directory = get_state_directory(command.run.output_directory);
+  if (!has_job) return submit::plan_restore(command, nullptr);
+  ASSIGN_OR_RETURN(const bool has_log, has_commit_log(directory));
+  if (has_log && !command.run.restores_snapshot) return std::optional<pb::JobSpec>();
+  ASSIGN_OR_RETURN(const pb::JobSpec stored_spec, read_spec(directory));
+  return submit::plan_restore(command, &stored_spec);
+}
+
+Result<pb::JobSpec> plan_new_job(const submit::JobCommand& command) {
+  submit::RunOptions run = command.run;
+  RETURN_IF_ERROR(submit::select_last_init_model(run));
+  return submit::plan_command(
+      {command.job, run, command.scratch_directory, command.is_job_in_output});
+}
+
 Status plan_on_starting_cluster(const submit::JobCommand& command, const LaunchOptions& launch,
+                                const std::optional<pb::JobSpec>& restored_spec,
                                 TrainState& state) {
   const std::string directory = get_state_directory(launch.output_directory);
   RETURN_IF_ERROR(write_layout(directory + kPendingLayoutFile, launch.layout));
   RETURN_IF_ERROR(start_cluster(launch, state));
   auto checked_etcd_path = std::async(std::launch::async, etcd::find_etcd_executable);
-  submit::RunOptions run = command.run;
-  RETURN_IF_ERROR(submit::select_last_init_model(run));
-  ASSIGN_OR_RETURN(state.spec, submit::plan_command({command.job, run, command.scratch_directory,
-                                                     command.is_job_in_output}));
+  ASSIGN_OR_RETURN(state.spec, restored_spec ? *restored_spec : plan_new_job(command));
   RETURN_IF_ERROR(checked_etcd_path.get().status());
   RETURN_IF_ERROR(write_spec(directory, state.spec));
   base::FileSystem& file_system = base::get_posix_file_system();
@@ -161,16 +198,20 @@ Status plan_on_starting_cluster(const submit::JobCommand& command, const LaunchO
   return file_system.sync_directory(directory);
 }
 
-Status create_job(const submit::JobCommand& command, LaunchOptions& launch, TrainState& state) {
+Status create_job(const submit::JobCommand& command,
+                  const std::optional<pb::JobSpec>& restored_spec, LaunchOptions& launch,
+                  TrainState& state) {
   const std::string directory = get_state_directory(launch.output_directory);
-  RETURN_IF_ERROR(submit::check_may_start_job(command.run));
+  RETURN_IF_ERROR(restored_spec ? mark_nodes_as_pending(directory)
+                                : submit::check_may_start_job(command.run));
   RETURN_IF_ERROR(remove_pending_nodes(directory));
   RETURN_IF_ERROR(check_is_unused(directory));
   ASSIGN_OR_RETURN(launch.layout,
                    allocate_layout(launch.layout.coordinator_count, command.job.server_count));
   DirectoryRollback state_rollback(directory);
   DirectoryRollback log_rollback(launch.output_directory + "/logs");
-  if (Status status = plan_on_starting_cluster(command, launch, state); !status.ok()) {
+  if (Status status = plan_on_starting_cluster(command, launch, restored_spec, state);
+      !status.ok()) {
     state.cluster.reset();
     static_cast<void>(
         remove_pending_nodes(directory));  // The rollback may remove the marker first.
@@ -223,8 +264,9 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
   run_options.scratch_directory = directory + kScratchDirectory;
   const submit::JobCommand command{job_options, run_options, run_options.scratch_directory,
                                    /*is_job_in_output=*/run_options.output_url.empty()};
-  return state.is_resumable ? resume_job(command, launch, state)
-                            : create_job(command, launch, state);
+  ASSIGN_OR_RETURN(const auto restored_spec, plan_restore(command, state.is_resumable));
+  return state.is_resumable && !restored_spec ? resume_job(command, launch, state)
+                                              : create_job(command, restored_spec, launch, state);
 }
 
 }  // namespace
@@ -248,16 +290,9 @@ Result<TrainState> open_train_state(const submit::JobOptions& job_options,
 }
 
 Status remove_node_data(const std::string& output_directory) {
-  // After a crash in between, the rest must be taken neither for a job nor for a user's files.
   const std::string directory = get_state_directory(output_directory);
-  base::FileSystem& file_system = base::get_posix_file_system();
-  ASSIGN_OR_RETURN(const bool has_job, submit::check_path_exists(directory + kLayoutFile));
-  if (has_job) {
-    RETURN_IF_ERROR(
-        file_system.rename_path(directory + kLayoutFile, directory + kPendingLayoutFile));
-    RETURN_IF_ERROR(file_system.sync_directory(directory));
-  }
-  RETURN_IF_ERROR(file_system.remove_path(directory + kScratchDirectory));
+  RETURN_IF_ERROR(mark_nodes_as_pending(directory));
+  RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory + kScratchDirectory));
   return remove_pending_nodes(directory);
 }
 

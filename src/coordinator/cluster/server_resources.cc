@@ -100,9 +100,10 @@ std::string describe_requirement(std::span<const ServerHealth> servers, double r
 
 double compute_initial_model_bytes(const pb::JobSpec& spec) {
   double required_bytes = 0;
+  const auto& counts = spec.has_restore() ? spec.restore().row_counts() : spec.initial_row_counts();
   for (const pb::TableSpec& table : spec.tables()) {
-    const auto row_count = spec.initial_row_counts().find(table.name());
-    if (row_count == spec.initial_row_counts().end()) continue;
+    const auto row_count = counts.find(table.name());
+    if (row_count == counts.end()) continue;
     required_bytes += static_cast<double>(row_count->second) * protocol::get_replica_count(spec) *
                       (sizeof(uint64_t) + protocol::make_row_layout(table).server_row_bytes);
   }

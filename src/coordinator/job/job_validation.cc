@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/identifiers.h"
+#include "protocol/restored_job.h"
 #include "protocol/shard_map.h"
 #include "protocol/table_spec.h"
 
@@ -85,6 +86,7 @@ Status validate_job_spec(const pb::JobSpec& spec) {
   RETURN_IF_ERROR(validate_scheduling(spec.scheduling()));
   RETURN_IF_ERROR(validate_splits(spec));
   RETURN_IF_ERROR(validate_tables(spec));
+  RETURN_IF_ERROR(protocol::validate_restore(spec));
   if (spec.ByteSizeLong() <= kMaxJobSpecBytes) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the job specification has {} bytes, {} of them for the model settings and the "

@@ -6,6 +6,7 @@
 #include "coordinator/job/job_validation.h"
 #include "coordinator/log/history.h"
 #include "protocol/messaging.h"
+#include "protocol/restored_job.h"
 #include "protocol/spec_version.h"
 
 namespace spotps::coordinator {
@@ -98,6 +99,9 @@ Status OperatorService::control_job(uint64_t job_id, const pb::ControlRequest& r
     case pb::ControlRequest::START_PUBLISHING:
       start_publishing();
       return {};
+    case pb::ControlRequest::START_SNAPSHOT:
+      return start_snapshot(request.snapshot());
+    case pb::ControlRequest::CANCEL_FOR_RESTORE:
     case pb::ControlRequest::MARK_EXPORTED:
     case pb::ControlRequest::FAIL:
     case pb::ControlRequest::CANCEL:
@@ -140,6 +144,27 @@ Status OperatorService::resume_job(const pb::ControlRequest& request) {
   return {};
 }
 
+Status OperatorService::start_snapshot(const pb::SnapshotStarted& snapshot) {
+  const protocol::JobState& state = log_.get_pending_state();
+  if (!log_.is_job_running() || !has_shard_map(state) ||
+      state.get_min_clock() == protocol::kLoadClock ||
+      state.get_latest_snapshot().request().snapshot_id() == snapshot.snapshot_id()) {
+    return {};
+  }
+  const pb::ShardMap& map = state.get_shard_map();
+  if (snapshot.server_ids_size() != map.shards_size() ||
+      std::cmp_greater_equal(std::ranges::max(snapshot.server_ids()), map.servers_size())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a snapshot must name one of {} servers for each of {} shards",
+                      map.servers_size(), map.shards_size());
+  }
+  pb::LogRecord record;
+  *record.mutable_snapshot_started() = snapshot;
+  record.mutable_snapshot_started()->DiscardUnknownFields();  // Bounds the record's size.
+  log_.append(std::move(record));
+  return {};
+}
+
 void OperatorService::start_publishing() {
   const protocol::JobState& state = log_.get_pending_state();
   if (state.get_phase() != pb::PHASE_SEALED || state.is_publishing()) return;
@@ -151,8 +176,9 @@ void OperatorService::start_publishing() {
 Status OperatorService::end_job(const pb::ControlRequest& request) {
   const protocol::JobState& state = log_.get_durable_state();
   pb::LogRecord record;
-  if (request.action() == pb::ControlRequest::CANCEL) {
-    record.mutable_job_cancelled();
+  const bool is_replaced = request.action() == pb::ControlRequest::CANCEL_FOR_RESTORE;
+  if (request.action() == pb::ControlRequest::CANCEL || is_replaced) {
+    record.mutable_job_cancelled()->set_is_replaced(is_replaced);
   } else if (state.get_sealed_index() == 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the job is not sealed: min_clock is {} of {} clocks", state.get_min_clock(),
@@ -170,8 +196,10 @@ Status OperatorService::end_job(const pb::ControlRequest& request) {
 // A page token is a unit index, so it stays valid across truncations and failovers.
 void OperatorService::send_history(net::ConnectionId connection, const pb::Message& request) {
   const LogCache& cache = log_.get_cache();
-  const uint64_t unit_index = std::min(request.history_request().page_token(),
-                                       cache.get_state().get_committed_unit_count());
+  const uint64_t unit_index =
+      std::clamp(request.history_request().page_token(),
+                 protocol::count_restored_units(cache.get_state().get_spec()),
+                 cache.get_state().get_committed_unit_count());
   if (unit_index >= cache.get_base_state().get_committed_unit_count()) {
     const protocol::LogIndex last_index = std::min(
         cache.get_tail_index(),
@@ -227,6 +255,7 @@ void OperatorService::reply_when_durable(net::ConnectionId connection, const pb:
     job.set_ended_job_phase(state.get_ended_job_phase(ended_job_id));
     job.set_is_publishing(state.is_publishing());
     job.set_failure_reason(state.get_failure_reason());
+    *job.mutable_latest_snapshot() = state.get_latest_snapshot();
     send_reply(connection, reply);
   });
 }

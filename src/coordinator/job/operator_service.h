@@ -27,6 +27,7 @@ class OperatorService {
   void answer_queued_job(net::ConnectionId connection, const pb::Message& request);
   Status control_job(uint64_t job_id, const pb::ControlRequest& request);
   Status resume_job(const pb::ControlRequest& request);
+  Status start_snapshot(const pb::SnapshotStarted& snapshot);
   void start_publishing();
   Status end_job(const pb::ControlRequest& request);
   void send_history(net::ConnectionId connection, const pb::Message& request);

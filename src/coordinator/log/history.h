@@ -6,7 +6,8 @@
 #include "protocol/messages.pb.h"
 
 // The history is the job's committed units of clocks >= 0 in log order. A unit index counts them
-// from 0. Truncation moves them from batches into pages of about four bytes for each attempt.
+// from 0. Restored units have the first indexes, and are not stored. Truncation moves the others
+// from batches into pages of about four bytes for each attempt.
 
 namespace spotps::coordinator {
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/log/history.h"
 #include "etcd/value_checksum.h"
+#include "protocol/restored_job.h"
 #include "protocol/unit_range.h"
 
 namespace spotps::coordinator {
@@ -28,7 +29,7 @@ Status make_damage_error(const std::string& key) {
 
 Status verify_history(const StoreKeys& keys, EntrySpan entries, const pb::JobSnapshot& base) {
   if (!protocol::is_unfinished(base.phase())) return {};
-  uint64_t unit_count = 0;
+  uint64_t unit_count = protocol::count_restored_units(base.spec());
   for (const etcd::KeyValue& page : find_range(entries, keys.get_history_range(0))) {
     ASSIGN_OR_RETURN(unit_count, verify_history_page(keys, page, unit_count));
   }

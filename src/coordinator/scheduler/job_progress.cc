@@ -5,18 +5,20 @@
 
 #include "coordinator/scheduler/unit_ranges.h"
 #include "protocol/in_flight_limit.h"
+#include "protocol/restored_job.h"
 #include "protocol/training_clocks.h"
 
 namespace spotps::coordinator {
 namespace {
 
 protocol::RangeSet list_uncommitted_units(const protocol::JobState& state) {
-  const protocol::UnitNumbering numbering(state.get_spec());
+  const pb::JobSpec& spec = state.get_spec();
+  const protocol::UnitNumbering numbering(spec);
   protocol::RangeSet units;
   const protocol::UnitIndex begin = numbering.get_clock_begin(state.get_min_clock());
   units.insert({begin, 0});
-  units.insert({std::max<protocol::UnitIndex>(begin, 0),
-                numbering.get_clock_begin(state.get_spec().clock_count())});
+  units.insert({std::max(begin, numbering.get_clock_begin(protocol::get_first_clock(spec))),
+                numbering.get_clock_begin(spec.clock_count())});
   const pb::JobSnapshot snapshot = state.make_snapshot();
   for (const auto& open_clock : snapshot.open_clocks()) {
     for (const uint32_t partition : open_clock.partitions()) {

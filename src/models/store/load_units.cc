@@ -32,19 +32,42 @@ Status check_is_init_model(const pb::ModelMetadata& metadata, const std::string&
                            const pb::JobSpec& spec) {
   const auto setting = spec.settings().find(kInitModelSetting);
   if (setting != spec.settings().end() && setting->second == identify_model(metadata) &&
-      count_load_units(metadata) == spec.load_unit_count()) {
+      (spec.has_restore() || count_load_units(metadata) == spec.load_unit_count())) {
     return {};
   }
   return make_error(ErrorCode::kFailedPrecondition, "{} is not the model that job {} continues",
                     location, spec.job_id());
 }
 
+std::string get_load_location(const pb::JobSpec& spec) {
+  return spec.has_restore()
+             ? object_store::join_location(spec.restore().location(), kAllRowsManifestName)
+             : spec.init_model_location();
+}
+
 Result<LoadUnits> LoadUnits::open(const std::string& location, const pb::JobSpec& spec,
                                   const object_store::RetryPolicy& retry) {
+  ASSIGN_OR_RETURN(ModelFiles files, find_model_files(location, retry));
+  RETURN_IF_ERROR(check_is_init_model(files.metadata, location, spec));
+  return open(std::move(files));
+}
+
+Result<LoadUnits> LoadUnits::open_for_load(const std::string& location, const pb::JobSpec& spec,
+                                           const object_store::RetryPolicy& retry) {
+  if (!spec.has_restore()) return open(location, spec, retry);
+  ASSIGN_OR_RETURN(ModelFiles files, find_model_files(location, retry));
+  if (identify_model(files.metadata) != spec.restore().rows_identity() ||
+      count_load_units(files.metadata) != spec.load_unit_count()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is not the snapshot that job {} continues", location, spec.job_id());
+  }
+  return open(std::move(files));
+}
+
+Result<LoadUnits> LoadUnits::open(ModelFiles files) {
   LoadUnits units;
-  ASSIGN_OR_RETURN(units.files_, find_model_files(location, retry));
+  units.files_ = std::move(files);
   const pb::ModelMetadata& metadata = units.get_metadata();
-  RETURN_IF_ERROR(check_is_init_model(metadata, location, spec));
   for (int table_index = 0; table_index < metadata.tables_size(); ++table_index) {
     const auto& parts = metadata.tables(table_index).parts();
     for (int part_index = 0; part_index < parts.size(); ++part_index) {
@@ -60,7 +83,8 @@ Result<LoadUnits> LoadUnits::open(const std::string& location, const pb::JobSpec
   }
   // A part holds one shard, so units in the order of the parts would occupy two servers at a time.
   // Not std::shuffle: a resumed job needs the same order from every standard library.
-  for (size_t index = 0; index < spec.load_unit_count(); ++index) {
+  const size_t unit_count = count_load_units(metadata);
+  for (size_t index = 0; index < unit_count; ++index) {
     units.block_indexes_.push_back(index);
     std::swap(units.block_indexes_.back(), units.block_indexes_[base::mix64(index) % (index + 1)]);
   }

@@ -12,6 +12,13 @@ namespace spotps::models {
 // The entry of JobSpec.settings that holds the result of identify_model.
 inline constexpr const char* kInitModelSetting = "init-model";
 
+// In a snapshot: a manifest like model.json, with a second entry for each table that has the rows
+// which a model omits.
+inline constexpr const char* kAllRowsManifestName = "all-rows.json";
+
+// Returns where workers look for the rows of the job's load units; "" if only the submitter can.
+std::string get_load_location(const pb::JobSpec& spec);
+
 // Identifies the model's contents and its load units, wherever it is stored.
 std::string identify_model(const pb::ModelMetadata& metadata);
 
@@ -34,6 +41,13 @@ class LoadUnits {
   // kFailedPrecondition unless spec was planned with this model.
   static Result<LoadUnits> open(const std::string& location, const pb::JobSpec& spec,
                                 const object_store::RetryPolicy& retry);
+
+  // As open, but for a restored job, location is that of get_load_location.
+  static Result<LoadUnits> open_for_load(const std::string& location, const pb::JobSpec& spec,
+                                         const object_store::RetryPolicy& retry);
+
+  // Checks nothing against a job.
+  static Result<LoadUnits> open(ModelFiles files);
 
   const pb::ModelMetadata& get_metadata() const { return files_.metadata; }
   size_t get_unit_count() const { return block_indexes_.size(); }

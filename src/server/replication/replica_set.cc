@@ -159,6 +159,7 @@ void ReplicaSet::handle_batch(const pb::LogBatch& batch) {
     }
   }
   if (changes_map) follow_shard_map();
+  snapshot_scans_.follow_log();
 }
 
 void ReplicaSet::handle_log_snapshot() {
@@ -280,7 +281,8 @@ void ReplicaSet::apply_batches() {
 }
 
 protocol::LogIndex ReplicaSet::get_max_applied_index(const Replica& replica) const {
-  return replica.is_recovering() ? verified_index_ : log_.get_last_index();
+  return std::min(replica.is_recovering() ? verified_index_ : log_.get_last_index(),
+                  snapshot_scans_.get_stop_index(replica));
 }
 
 bool ReplicaSet::start_rounds() {
@@ -326,6 +328,7 @@ void ReplicaSet::start_round(const std::vector<Replica*>& group,
   for (Replica* const replica : group) {
     replica->record_round(*round);
     replica->get_executor()->queue_task(round, replica->get_shard());
+    snapshot_scans_.start_scan_if_due(*replica);
   }
   // The round keeps the stages alive, so that a compute thread frees them.
   prune_applied_stages(applied_index + 1, round->get_end_position().index);

@@ -9,6 +9,7 @@
 #include "server/node_context.h"
 #include "server/replication/memory_budget.h"
 #include "server/replication/replica.h"
+#include "server/replication/snapshot_scans.h"
 
 namespace spotps::server {
 
@@ -29,6 +30,7 @@ class ReplicaSet {
   const ReplicaMap& get_replicas() const { return replicas_; }
   MemoryBudget& get_memory() { return memory_; }
   const MemoryBudget& get_memory() const { return memory_; }
+  SnapshotScans& get_snapshot_scans() { return snapshot_scans_; }
   const StagedUpdates& get_staged_updates() const { return staged_; }
 
   // Returns the shards of the current replicas, in ascending order.
@@ -136,6 +138,7 @@ class ReplicaSet {
   const std::shared_ptr<const table::TableSchema> schema_;
   const std::shared_ptr<table::MemoryPool> pool_;
   MemoryBudget memory_;
+  SnapshotScans snapshot_scans_{context_, log_, memory_, server_id_};
   ReplicaMap replicas_;
   std::shared_ptr<const std::vector<protocol::ShardId>> current_shards_;
   StagedUpdates staged_;

@@ -49,8 +49,7 @@ void RetainedLog::advance_base(protocol::LogIndex index) {
 LogEntry RetainedLog::make_entry() const {
   return {.position = {state_.get_log_index(), state_.get_log_hash()},
           .min_clock = state_.get_min_clock(),
-          .window_number = protocol::get_window_number(state_.get_spec(), state_.get_min_clock(),
-                                                       state_.get_committed_unit_count()),
+          .window_number = state_.get_window_number(),
           .progress = state_.get_progress()};
 }
 

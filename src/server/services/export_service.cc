@@ -14,6 +14,8 @@ namespace {
 
 // The memory of a running upload: its buffers, a chunk, a thread's stack and a connection.
 constexpr uint64_t kUploadMemoryBytes = object_store::kMaxWriterBufferBytes + (12 << 20);
+// The training needs the server's cores, link and memory during a snapshot.
+constexpr uint64_t kMaxSnapshotUploadCount = 4;
 // Uploads share a disk or a link, so the progress of any one counts for all.
 constexpr base::Duration kUploadStallTimeout = 2 * rpc::kReassignmentDeadline;
 
@@ -38,6 +40,10 @@ struct UploadWriter {
     return {};
   }
 };
+
+protocol::LogPosition get_position(const pb::SealedShard& shard) {
+  return {shard.sealed_index(), shard.sealed_hash()};
+}
 
 Result<std::vector<uint64_t>> decode_lookup_keys(const Request& request, const pb::JobSpec& spec) {
   const pb::LookupRequest& header = request.message.lookup_request();
@@ -80,6 +86,7 @@ struct ExportService::Upload {
   ~Upload() { writer->stop_source.request_stop(); }
 
   std::shared_ptr<UploadWriter> writer = std::make_shared<UploadWriter>();
+  pb::SealedShard shard;
   std::unique_ptr<ShardScan> scan;
   bool is_queued = false;
   std::optional<Request> waiting_request;
@@ -88,9 +95,11 @@ struct ExportService::Upload {
   std::string encoded_parts;
 };
 
-ExportService::ExportService(NodeContext& context, net::Transport& transport,
-                             const ReplicaSet& replicas)
-    : context_(context), transport_(transport), replicas_(replicas) {}
+ExportService::ExportService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas)
+    : context_(context),
+      transport_(transport),
+      replicas_(replicas),
+      snapshot_scans_(replicas.get_snapshot_scans()) {}
 
 ExportService::~ExportService() = default;
 
@@ -111,15 +120,32 @@ Result<const Replica*> ExportService::find_replica(const pb::SealedShard& shard,
   return replica;
 }
 
+Result<std::unique_ptr<ShardScan>> ExportService::open_scan(const pb::SealedShard& shard) {
+  if (!shard.is_of_snapshot()) {
+    ASSIGN_OR_RETURN(const Replica* const replica, find_replica(shard, /*requires_seal=*/true));
+    return std::make_unique<ShardScan>(context_, replica->get_executor());
+  }
+  if (auto scan = snapshot_scans_.take_scan(shard.shard(), get_position(shard))) return scan;
+  return make_error(ErrorCode::kUnavailable, "it has no scan of shard {} at log index {}",
+                    shard.shard(), shard.sealed_index());
+}
+
 Status ExportService::handle_upload_request(const Request& request) {
   const pb::UploadRequest& header = request.message.upload_request();
+  if (header.shard().is_of_snapshot()) snapshot_scans_.renew_snapshot(get_position(header.shard()));
+  if (header.upload_id() == 0) {
+    pb::Message reply = protocol::make_reply(request.message);
+    reply.mutable_upload_reply();
+    protocol::send_message(transport_, request.connection, reply);
+    return {};
+  }
   if (!uploads_.contains(header.upload_id())) {
-    ASSIGN_OR_RETURN(const Replica* const replica,
-                     find_replica(header.shard(), /*requires_seal=*/true));
+    ASSIGN_OR_RETURN(std::unique_ptr<ShardScan> scan, open_scan(header.shard()));
     Upload& upload = *(uploads_[header.upload_id()] = std::make_unique<Upload>());
-    if (const Status status = queue_upload(header, *replica, upload); !status.ok()) {
+    upload.shard = header.shard();
+    upload.scan = std::move(scan);
+    if (const Status status = queue_upload(header, upload); !status.ok())
       end_upload(upload, status);
-    }
   }
   Upload& upload = *uploads_[header.upload_id()];
   upload.waiting_request = request;
@@ -128,8 +154,7 @@ Status ExportService::handle_upload_request(const Request& request) {
   return {};
 }
 
-Status ExportService::queue_upload(const pb::UploadRequest& request, const Replica& replica,
-                                   Upload& upload) {
+Status ExportService::queue_upload(const pb::UploadRequest& request, Upload& upload) {
   const protocol::JobState& state = replicas_.get_log().get_state();
   UploadWriter& writer = *upload.writer;
   const auto& open_directory = context_.get_options().open_upload_directory;
@@ -144,8 +169,8 @@ Status ExportService::queue_upload(const pb::UploadRequest& request, const Repli
       fmt::format("server{}.{}", server_id, state.get_shard_map().servers(server_id).incarnation());
   writer.shard_writer.emplace(
       *writer.directory, *writer.tables, request.shard().shard(),
-      table::make_part_suffix(state.get_spec().job_id(), writer_name, context_.generate_random()));
-  upload.scan = std::make_unique<ShardScan>(context_, replica.get_executor());
+      table::make_part_suffix(state.get_spec().job_id(), writer_name, context_.generate_random()),
+      /*keeps_all_rows=*/request.shard().is_of_snapshot());
   upload.is_queued = true;
   schedule_uploads();
   return {};
@@ -173,7 +198,11 @@ void ExportService::schedule_uploads() {
 
 void ExportService::run_queued_uploads(uint64_t free_bytes) {
   // The other half is for checkpoints, and for the processes that share the machine.
-  const uint64_t max_running_count = std::max<uint64_t>(free_bytes / 2 / kUploadMemoryBytes, 1);
+  uint64_t max_running_count = free_bytes / 2 / kUploadMemoryBytes;
+  if (replicas_.get_log().get_state().get_sealed_index() == 0) {
+    max_running_count = std::min(max_running_count / 4, kMaxSnapshotUploadCount);
+  }
+  max_running_count = std::max<uint64_t>(max_running_count, 1);
   uint64_t running_count = std::ranges::count_if(uploads_, [](const auto& entry) {
     return !entry.second->is_queued && !entry.second->reply.has_ended();
   });
@@ -221,18 +250,33 @@ void ExportService::end_upload(Upload& upload, const Status& status) {
   send_progress(upload);
 }
 
+void ExportService::abort_upload(Upload& upload, const Status& status) {
+  if (upload.reply.has_ended()) return;
+  upload.is_queued = false;
+  upload.writer->stop_source.request_stop();
+  end_upload(upload, status);
+}
+
+void ExportService::end_abandoned_uploads() {
+  for (const auto& [upload_id, upload] : uploads_) {
+    if (!upload->shard.is_of_snapshot() || upload->reply.has_ended() ||
+        snapshot_scans_.is_active(get_position(upload->shard))) {
+      continue;
+    }
+    upload->reply.set_is_abandoned(true);
+    abort_upload(*upload, {ErrorCode::kAborted, "it has abandoned the snapshot; see its log"});
+  }
+}
+
 // The submitter then copies the shards, which needs neither this server's disk nor its mounts.
 void ExportService::end_stalled_uploads() {
   const auto has_ended = [](const auto& entry) { return entry.second->reply.has_ended(); };
   if (std::ranges::all_of(uploads_, has_ended)) progress_time_ = context_.now();
   if (context_.now() - progress_time_ < kUploadStallTimeout) return;
   for (const auto& [upload_id, upload] : uploads_) {
-    if (upload->reply.has_ended()) continue;
-    upload->is_queued = false;
-    upload->writer->stop_source.request_stop();
-    end_upload(*upload, make_error(ErrorCode::kDeadlineExceeded,
-                                   "its writes to the output have made no progress for {:g} s",
-                                   base::to_seconds(kUploadStallTimeout)));
+    abort_upload(*upload, make_error(ErrorCode::kDeadlineExceeded,
+                                     "its writes to the output have made no progress for {:g} s",
+                                     base::to_seconds(kUploadStallTimeout)));
   }
 }
 
@@ -279,6 +323,7 @@ void ExportService::send_values(const Request& request, const base::Buffer& valu
 }
 
 void ExportService::run_maintenance() {
+  end_abandoned_uploads();
   end_stalled_uploads();
   const base::TimePoint now = context_.now();
   for (const auto& [upload_id, upload] : uploads_) {

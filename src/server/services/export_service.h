@@ -10,10 +10,11 @@
 
 namespace spotps::server {
 
-// Writes the shards of a sealed job to the job's output, and looks up rows for the quality gate.
+// Writes the shards of a sealed job or of a snapshot to the job's output, and looks up rows for the
+// quality gate.
 class ExportService {
  public:
-  ExportService(NodeContext& context, net::Transport& transport, const ReplicaSet& replicas);
+  ExportService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas);
   ~ExportService();
 
   Status handle_upload_request(const Request& request);
@@ -26,20 +27,24 @@ class ExportService {
   struct Upload;
 
   Result<const Replica*> find_replica(const pb::SealedShard& shard, bool requires_seal) const;
-  Status queue_upload(const pb::UploadRequest& request, const Replica& replica, Upload& upload);
+  Result<std::unique_ptr<ShardScan>> open_scan(const pb::SealedShard& shard);
+  Status queue_upload(const pb::UploadRequest& request, Upload& upload);
   // Measures the free memory, and then runs as many queued uploads as it allows.
   void schedule_uploads();
   void run_queued_uploads(uint64_t free_bytes);
   void read_next_chunk(Upload& upload);
   void write_chunk(Upload& upload, const ShardScan::Chunk& chunk);
   void end_upload(Upload& upload, const Status& status);
+  void abort_upload(Upload& upload, const Status& status);
   void end_stalled_uploads();
+  void end_abandoned_uploads();
   void send_progress(Upload& upload);
   void send_values(const Request& request, const base::Buffer& values);
 
   NodeContext& context_;
   net::Transport& transport_;
   const ReplicaSet& replicas_;
+  SnapshotScans& snapshot_scans_;
   std::map<uint64_t, std::unique_ptr<Upload>> uploads_;
   std::shared_ptr<const table::ShardWriter::TableSpecs> tables_;  // Uploads may outlive the log.
   bool is_measuring_memory_ = false;

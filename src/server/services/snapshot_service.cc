@@ -25,8 +25,11 @@ base::Buffer encode_chunk(const ShardScan::Chunk& chunk, bool accepts_compressio
 }  // namespace
 
 SnapshotService::SnapshotService(NodeContext& context, net::Transport& transport,
-                                 const ReplicaSet& replicas)
-    : context_(context), transport_(transport), replicas_(replicas) {}
+                                 ReplicaSet& replicas)
+    : context_(context),
+      transport_(transport),
+      replicas_(replicas),
+      snapshot_scans_(replicas.get_snapshot_scans()) {}
 
 void SnapshotService::handle_snapshot_request(const Request& request) {
   const pb::SnapshotRequest& header = request.message.snapshot_request();
@@ -39,6 +42,7 @@ void SnapshotService::handle_snapshot_request(const Request& request) {
 }
 
 SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotRequest& request) {
+  if (request.has_job_snapshot_hash()) return open_job_snapshot_session(request);
   const Replica* const replica = replicas_.find_replica(request.shard());
   // Rows from below the base have not been checked against this log.
   const protocol::LogIndex min_index =
@@ -46,17 +50,33 @@ SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotReques
   if (replica == nullptr || replica->is_recovering() || replica->get_applied_index() < min_index) {
     return nullptr;
   }
+  return &add_session(std::make_unique<ShardScan>(context_, replica->get_executor()),
+                      replica->get_applied_position());
+}
+
+SnapshotService::Session* SnapshotService::open_job_snapshot_session(
+    const pb::SnapshotRequest& request) {
+  const protocol::LogPosition position = {request.min_applied_index(), request.job_snapshot_hash()};
+  std::unique_ptr<ShardScan> scan = snapshot_scans_.take_scan(request.shard(), position);
+  if (!scan) return nullptr;
+  Session& session = add_session(std::move(scan), position);
+  session.job_snapshot = position;
+  return &session;
+}
+
+SnapshotService::Session& SnapshotService::add_session(std::unique_ptr<ShardScan> scan,
+                                                       protocol::LogPosition position) {
   // Random, so that a request that outlives this process cannot name a snapshot of the next one.
   const uint64_t snapshot_id = context_.generate_random();
   Session& session = sessions_[snapshot_id] = {};
-  session.scan = std::make_unique<ShardScan>(context_, replica->get_executor());
+  session.scan = std::move(scan);
   pb::SnapshotReply& reply = session.latest_chunk.reply;
   reply.set_available(true);
   reply.set_snapshot_id(snapshot_id);
-  reply.set_applied_index(replica->get_applied_index());
-  reply.set_applied_hash(replica->get_applied_position().hash);
+  reply.set_applied_index(position.index);
+  reply.set_applied_hash(position.hash);
   reply.set_sealed_hash(replicas_.get_log().get_state().get_sealed_hash());
-  return &session;
+  return session;
 }
 
 SnapshotService::Session* SnapshotService::find_session(const pb::SnapshotRequest& request) {
@@ -151,8 +171,11 @@ void SnapshotService::release_idle_sessions() {
   const bool is_sealed = replicas_.get_log().get_state().get_sealed_index() != 0;
   const base::TimePoint oldest_time =
       context_.now() - (is_sealed ? 2 * rpc::kRecoveryTimeout : rpc::kReassignmentDeadline);
-  std::erase_if(sessions_,
-                [&](const auto& entry) { return entry.second.last_request_time < oldest_time; });
+  std::erase_if(sessions_, [&](const auto& entry) {
+    const Session& session = entry.second;
+    return session.job_snapshot ? !snapshot_scans_.is_active(*session.job_snapshot)
+                                : session.last_request_time < oldest_time;
+  });
 }
 
 }  // namespace spotps::server

@@ -13,7 +13,7 @@ namespace spotps::server {
 // Serves consistent copies and digests of replicas, to other servers and to the exporter.
 class SnapshotService {
  public:
-  SnapshotService(NodeContext& context, net::Transport& transport, const ReplicaSet& replicas);
+  SnapshotService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas);
 
   void handle_snapshot_request(const Request& request);
   void handle_replica_query(const Request& request);
@@ -32,7 +32,8 @@ class SnapshotService {
   struct Session {
     net::ConnectionId connection = 0;
     base::TimePoint last_request_time;
-    std::unique_ptr<ShardScan> scan;  // Null after the last chunk.
+    std::unique_ptr<ShardScan> scan;                    // Null after the last chunk.
+    std::optional<protocol::LogPosition> job_snapshot;  // If the scan is of one.
     uint32_t chunk_count = 0;
     EncodedChunk latest_chunk;  // A repeated request gets it again.
     // If it is not empty, a chunk is being read for the first.
@@ -46,6 +47,8 @@ class SnapshotService {
   };
 
   Session* open_session(const pb::SnapshotRequest& request);
+  Session* open_job_snapshot_session(const pb::SnapshotRequest& request);
+  Session& add_session(std::unique_ptr<ShardScan> scan, protocol::LogPosition position);
   Session* find_session(const pb::SnapshotRequest& request);
   void answer_requests(Session& session);
   void read_next_chunk(Session& session, bool accepts_compression);
@@ -56,6 +59,7 @@ class SnapshotService {
   NodeContext& context_;
   net::Transport& transport_;
   const ReplicaSet& replicas_;
+  SnapshotScans& snapshot_scans_;
   std::map<uint64_t, Session> sessions_;
   std::list<DigestQuery> queries_;
 };

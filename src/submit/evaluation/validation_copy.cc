@@ -17,6 +17,7 @@
 #include "models/store/model_input.h"
 #include "models/store/stored_model.h"
 #include "object_store/directory.h"
+#include "protocol/restored_job.h"
 #include "submit/job_errors.h"
 #include "submit/planning/prepare_job.h"
 #include "submit/resume/job_command.h"
@@ -28,7 +29,7 @@ namespace {
 constexpr const char* kBucketDirectoryName = "converted-input";
 
 uint64_t hash_locations(const RunOptions& options, const pb::JobSpec& spec) {
-  uint64_t hash = spec.job_id();
+  uint64_t hash = protocol::get_original_job_id(spec);
   for (const std::string& location : options.validation_paths) {
     hash = base::hash_bytes(identify_location(location), hash);
   }
@@ -36,7 +37,8 @@ uint64_t hash_locations(const RunOptions& options, const pb::JobSpec& spec) {
 }
 
 std::string get_file_name(const pb::JobSpec& spec, uint64_t rows_hash) {
-  return fmt::format("validation-{}-{:016x}.spotps", spec.job_id(), rows_hash);
+  return fmt::format("validation-{}-{:016x}.spotps", protocol::get_original_job_id(spec),
+                     rows_hash);
 }
 
 std::string get_source_copy_name(const pb::JobSpec& spec, int file_index) {

@@ -1,8 +1,51 @@
 #include "submit/export/commit_history.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <spdlog/spdlog.h>
+
 #include <iterator>
 
+#include "base/hash.h"
+#include "protocol/restored_job.h"
+#include "submit/publication/job_output.h"
+#include "submit/snapshots/snapshot_store.h"
+
 namespace spotps::submit {
+namespace {
+
+void append_line(protocol::UnitId unit, protocol::AttemptId attempt_id, std::string& text) {
+  fmt::format_to(std::back_inserter(text), "{}\t{}\t{}\n", unit.partition, unit.clock, attempt_id);
+}
+
+// The history of each of the job's snapshots starts with these lines.
+Result<std::string> read_restored_history(const RunOptions& options, const pb::JobSpec& spec) {
+  if (!spec.has_restore()) return std::string();
+  const pb::Restore& restore = spec.restore();
+  const SnapshotStore store(options);
+  std::vector<std::string> locations = {restore.location()};
+  ASSIGN_OR_RETURN(const std::vector<SnapshotEntry> entries, store.list_snapshots());
+  for (const SnapshotEntry& entry : entries) {
+    if (is_snapshot_of_job(entry, spec)) locations.push_back(store.locate_snapshot(entry.name));
+  }
+  for (const std::string& location : locations) {
+    ASSIGN_OR_RETURN(const auto directory,
+                     object_store::open_directory(location, store.get_retry_policy()));
+    Result<std::string> text = directory->read_file(kCommitHistoryName);
+    if (text.status().code() == ErrorCode::kNotFound) continue;
+    RETURN_IF_ERROR(text.status());
+    text->resize(std::min<uint64_t>(text->size(), restore.history_bytes()));
+    if (base::hash_bytes(*text) == restore.history_checksum()) return text;
+  }
+  spdlog::warn("the job's snapshots are lost, so {} has attempt 0 for the restored units",
+               kCommitHistoryName);
+  std::string text;
+  protocol::visit_restored_units(spec, 0,
+                                 [&](protocol::UnitId unit) { append_line(unit, 0, text); });
+  return text;
+}
+
+}  // namespace
 
 Result<uint64_t> visit_commit_history(
     client::OperatorClient& client, uint64_t job_id, uint64_t max_unit_count,
@@ -49,26 +92,46 @@ Status HistoryChecker::check_units(bool must_be_complete) const {
                     unit_count_, partition_count_, clock_count_);
 }
 
-Result<std::string> fetch_commit_history(client::OperatorClient& client, const pb::JobSpec& spec,
-                                         const pb::JobStatus& status, base::Duration timeout) {
-  const uint64_t expected_unit_count = status.committed_unit_count();
+Result<std::string> fetch_commit_history(const RunOptions& options, client::OperatorClient& client,
+                                         const pb::JobSpec& spec, uint64_t unit_count,
+                                         bool must_be_complete) {
   HistoryChecker checker(spec);
-  std::string text;
-  const auto append_line = [&](protocol::UnitId unit, protocol::AttemptId attempt_id) {
-    fmt::format_to(std::back_inserter(text), "{}\t{}\t{}\n", unit.partition, unit.clock,
-                   attempt_id);
+  protocol::visit_restored_units(spec, 0, [&](protocol::UnitId unit) { checker.add_unit(unit); });
+  ASSIGN_OR_RETURN(std::string text, read_restored_history(options, spec));
+  uint64_t line_count = protocol::count_restored_units(spec);
+  const auto add_unit = [&](protocol::UnitId unit, protocol::AttemptId attempt_id) {
+    if (line_count == unit_count && !must_be_complete) return;  // The job has gone on.
+    ++line_count;
+    append_line(unit, attempt_id, text);
     checker.add_unit(unit);
   };
-  ASSIGN_OR_RETURN(
-      const uint64_t unit_count,
-      visit_commit_history(client, spec.job_id(), expected_unit_count, timeout, append_line));
-  if (unit_count != expected_unit_count) {
+  RETURN_IF_ERROR(visit_commit_history(client, spec.job_id(), unit_count - line_count,
+                                       options.outage_timeout, add_unit)
+                      .status());
+  if (line_count != unit_count) {
     return make_error(ErrorCode::kDataLoss, "the commit history has {} units; expected {}",
-                      unit_count, expected_unit_count);
+                      line_count, unit_count);
   }
-  // A job that was sealed early has a reason, and its model is never published.
-  RETURN_IF_ERROR(checker.check_units(/*must_be_complete=*/status.failure_reason().empty()));
+  RETURN_IF_ERROR(checker.check_units(must_be_complete));
   return text;
+}
+
+Result<protocol::IntervalSet> parse_commit_history(const pb::JobSpec& spec, std::string_view text) {
+  HistoryChecker checker(spec);
+  for (const absl::string_view line :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), '\n', absl::SkipEmpty())) {
+    const std::vector<absl::string_view> fields = absl::StrSplit(line, '\t');
+    protocol::UnitId unit;
+    if (fields.size() != 3 || !absl::SimpleAtoi(fields[0], &unit.partition) ||
+        !absl::SimpleAtoi(fields[1], &unit.clock)) {
+      return make_error(ErrorCode::kDataLoss,
+                        "the line at byte {} is not a partition, a clock and an attempt",
+                        line.data() - text.data());
+    }
+    checker.add_unit(unit);
+  }
+  RETURN_IF_ERROR(checker.check_units(/*must_be_complete=*/false));
+  return checker.get_unit_numbers();
 }
 
 }  // namespace spotps::submit

@@ -7,11 +7,12 @@
 #include "client/operator_client.h"
 #include "protocol/identifiers.h"
 #include "protocol/interval_set.h"
+#include "submit/run_options.h"
 
 namespace spotps::submit {
 
-// Calls visit for each committed unit of clocks >= 0, in log order, and returns their number. Stops
-// after the page that exceeds max_unit_count.
+// Calls visit for each committed unit of clocks >= 0, in log order, and returns their number.
+// Omits restored units. Stops after the page that exceeds max_unit_count.
 Result<uint64_t> visit_commit_history(
     client::OperatorClient& client, uint64_t job_id, uint64_t max_unit_count,
     base::Duration timeout, absl::FunctionRef<void(protocol::UnitId, protocol::AttemptId)> visit);
@@ -23,6 +24,7 @@ class HistoryChecker {
       : partition_count_(spec.partition_count()), clock_count_(spec.clock_count()) {}
 
   void add_unit(protocol::UnitId unit);
+  const protocol::IntervalSet& get_unit_numbers() const { return unit_numbers_; }
 
   // Returns kDataLoss if a unit was repeated or unknown, or is missing and must_be_complete is set.
   Status check_units(bool must_be_complete) const;
@@ -35,10 +37,14 @@ class HistoryChecker {
   Status error_;
 };
 
-// Returns one line "partition, clock, attempt ID" for each committed unit of
-// the sealed job, in log order. Returns kDataLoss unless they agree with status, and pass
-// HistoryChecker.
-Result<std::string> fetch_commit_history(client::OperatorClient& client, const pb::JobSpec& spec,
-                                         const pb::JobStatus& status, base::Duration timeout);
+// Returns one line "partition, clock, attempt ID" for each of the job's first unit_count committed
+// units, in log order. Those of restored units come from a snapshot. Returns kDataLoss unless they
+// pass HistoryChecker.
+Result<std::string> fetch_commit_history(const RunOptions& options, client::OperatorClient& client,
+                                         const pb::JobSpec& spec, uint64_t unit_count,
+                                         bool must_be_complete);
+
+// Returns clock * partition_count + partition of each line of fetch_commit_history, or kDataLoss.
+Result<protocol::IntervalSet> parse_commit_history(const pb::JobSpec& spec, std::string_view text);
 
 }  // namespace spotps::submit

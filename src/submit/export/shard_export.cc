@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <condition_variable>
+#include <list>
 #include <mutex>
 #include <set>
 #include <utility>
@@ -16,7 +17,10 @@
 #include "models/store/stored_model.h"
 #include "object_store/local_directory.h"
 #include "object_store/s3_requests.h"
+#include "rpc/timing.h"
+#include "submit/background_task.h"
 #include "submit/export/shard_holders.h"
+#include "submit/job_errors.h"
 #include "submit/training/init_model.h"
 #include "table/part_format.h"
 #include "table/record_codec.h"
@@ -34,14 +38,15 @@ using ShardParts = std::vector<pb::ModelPart>;
 // Thread-safe.
 class ShardExporter {
  public:
-  ShardExporter(const RunOptions& options, const pb::JobReply& job,
-                object_store::Directory& directory)
+  ShardExporter(const RunOptions& options, const pb::JobReply& job, ShardVersion version,
+                object_store::Directory& directory, std::set<std::string>& servers_without_storage)
       : options_(options),
         job_(job),
+        is_snapshot_(version == ShardVersion::kSnapshot),
         directory_(directory),
         upload_location_(directory.locate_file(
-            is_remote() ? ""
-                        : table::make_staging_directory_name(base::generate_system_random()))) {}
+            is_remote() ? "" : table::make_staging_directory_name(base::generate_system_random()))),
+        servers_without_storage_(servers_without_storage) {}
 
   ShardExporter(const ShardExporter&) = delete;
   ShardExporter& operator=(const ShardExporter&) = delete;
@@ -56,12 +61,19 @@ class ShardExporter {
     return make_errno_error("create directory", upload_location_);
   }
 
+  int get_part_count() const { return job_.spec().tables_size() * (is_snapshot_ ? 2 : 1); }
+
+  const pb::TableSpec& get_table(int part_index) const {
+    return job_.spec().tables(part_index % job_.spec().tables_size());
+  }
+
   Result<ShardParts> export_shard(ShardHolder& holder) {
     if (may_upload(holder.address)) {
       ASSIGN_OR_RETURN(const pb::UploadReply reply, request_upload(holder));
       Result<ShardParts> parts = accept_upload(reply, holder.shard);
       if (parts.ok()) return parts;
-      disable_uploads(holder.address, parts.status().message());
+      if (!reply.is_abandoned()) disable_uploads(holder.address, parts.status().message());
+      if (is_snapshot_) return name_option("server " + holder.address, parts.status());
     }
     acquire_copy_slot();
     const absl::Cleanup release_slot = [this] { release_copy_slot(); };
@@ -73,7 +85,7 @@ class ShardExporter {
 
   // Succeeds only if this process finds the files that the server has written.
   Result<ShardParts> accept_upload(const pb::UploadReply& reply, protocol::ShardId shard) const {
-    if (reply.parts_size() != job_.spec().tables_size()) {
+    if (reply.parts_size() != get_part_count()) {
       return Status(ErrorCode::kUnavailable, reply.failure_reason());
     }
     return accept_parts({reply.parts().begin(), reply.parts().end()}, shard);
@@ -82,16 +94,16 @@ class ShardExporter {
   // Local parts are written in the staging directory, whose name is unique. If another export has
   // replaced directory_, they are thus missing, and cannot overwrite that export's parts.
   Result<ShardParts> accept_parts(ShardParts parts, protocol::ShardId shard) const {
-    for (int table_index = 0; table_index < std::ssize(parts); ++table_index) {
-      pb::ModelPart& part = parts[table_index];
+    for (int index = 0; index < std::ssize(parts); ++index) {
+      pb::ModelPart& part = parts[index];
       if (part.row_count() == 0) continue;
       if (!is_remote()) {
         const std::string staged_path = object_store::join_location(upload_location_, part.file());
-        part.set_file(table::make_part_name(table_index, shard, ""));
+        part.set_file(table::make_part_name(index, job_.spec().tables_size(), shard, ""));
         RETURN_IF_ERROR(files_.rename_path(staged_path, directory_.locate_file(part.file())));
       }
       RETURN_IF_ERROR(directory_.check_file_size(
-          part.file(), models::get_part_file_size(job_.spec().tables(table_index), part)));
+          part.file(), models::get_part_file_size(get_table(index), part)));
     }
     return parts;
   }
@@ -142,14 +154,15 @@ class ShardExporter {
     pb::Message request;
     pb::SnapshotRequest& position = *request.mutable_snapshot_request();
     position.set_shard(holder.shard);
-    position.set_min_applied_index(job_.sealed_index());
+    position.set_min_applied_index(holder.describe_shard().sealed_index());
+    if (is_snapshot_) position.set_job_snapshot_hash(job_.latest_snapshot().log_hash());
     // Other machines require TLS, and the link to them limits the export.
     position.set_accepts_compression(!options_.cluster.credentials_directory.empty());
     const std::string name_suffix =
         table::make_part_suffix(job_.spec().job_id(), "submitter", base::generate_system_random());
     const auto staging_directory = object_store::make_local_directory(upload_location_);
     table::ShardWriter writer(is_remote() ? directory_ : *staging_directory, job_.spec().tables(),
-                              holder.shard, name_suffix);
+                              holder.shard, name_suffix, /*keeps_all_rows=*/is_snapshot_);
     std::vector<uint64_t> byte_counts(job_.spec().tables_size());
     while (true) {
       ASSIGN_OR_RETURN(const client::ServerReply reply, fetch_chunk(holder, request));
@@ -174,12 +187,13 @@ class ShardExporter {
                      holder.call_server(request, pb::Message::kSnapshotReply));
     const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
     const pb::SnapshotRequest& position = request.snapshot_request();
-    if (!chunk.available() || chunk.applied_index() < job_.sealed_index() ||
+    if (!chunk.available() || chunk.applied_index() < position.min_applied_index() ||
         (position.chunk_index() > 0 && chunk.snapshot_id() != position.snapshot_id())) {
       return holder.report_failure(
-          fmt::format("it has no snapshot at log index {}", job_.sealed_index()));
+          fmt::format("it has no snapshot at log index {}", position.min_applied_index()));
     }
-    if (chunk.sealed_hash() != job_.sealed_hash()) {
+    if (is_snapshot_ ? chunk.applied_hash() != position.job_snapshot_hash()
+                     : chunk.sealed_hash() != job_.sealed_hash()) {
       return holder.report_failure("its rows come from a log that etcd no longer holds");
     }
     if (!decompress_payload(reply) ||
@@ -217,12 +231,13 @@ class ShardExporter {
 
   const RunOptions& options_;
   const pb::JobReply& job_;
+  const bool is_snapshot_;
   object_store::Directory& directory_;
   const std::string upload_location_;
   base::FileSystem& files_ = base::get_posix_file_system();
 
   std::mutex mutex_;
-  std::set<std::string> servers_without_storage_;
+  std::set<std::string>& servers_without_storage_;
   std::condition_variable copy_finished_;
   int copy_count_ = 0;
 };
@@ -235,24 +250,67 @@ void add_parts(const ShardParts& parts, std::vector<pb::ModelTable>& tables) {
   }
 }
 
+Result<std::vector<pb::ModelTable>> export_version(const RunOptions& options,
+                                                   const pb::JobReply& job, ShardVersion version,
+                                                   object_store::Directory& directory,
+                                                   std::set<std::string>& servers_without_storage) {
+  ShardExporter exporter(options, job, version, directory, servers_without_storage);
+  RETURN_IF_ERROR(exporter.create_staging_directory());
+  std::vector<ShardParts> shards(job.shard_map().shards_size());
+  const auto export_shard = [&](ShardHolder& holder) {
+    ASSIGN_OR_RETURN(shards[holder.shard], exporter.export_shard(holder));
+    return Status();
+  };
+  RETURN_IF_ERROR(process_shards(options, job, kMaxUploadCount, export_shard, version));
+  std::vector<pb::ModelTable> tables(exporter.get_part_count());
+  for (int index = 0; index < std::ssize(tables); ++index) {
+    *tables[index].mutable_spec() = exporter.get_table(index);
+  }
+  for (const ShardParts& parts : shards) add_parts(parts, tables);
+  return tables;
+}
+
+// Has server keep the scans of the job's snapshot, whose shards may have to wait for their turn.
+// Returns once a stop is requested.
+Status renew_scans(const RunOptions& options, const pb::JobReply& job,
+                   const pb::ShardMap::Server& server) {
+  ASSIGN_OR_RETURN(const auto client,
+                   client::OperatorClient::create(options.cluster, options.stop_token));
+  ShardHolder holder{*client,
+                     job,
+                     0,
+                     server.name(),
+                     server.address(),
+                     rpc::kReassignmentDeadline / 2,
+                     ShardVersion::kSnapshot};
+  pb::Message request;
+  *request.mutable_upload_request()->mutable_shard() = holder.describe_shard();
+  while (true) {
+    RETURN_IF_ERROR(client->sleep_for(rpc::kReassignmentDeadline / 10));
+    static_cast<void>(holder.call_server(request, pb::Message::kUploadReply));
+  }
+}
+
 }  // namespace
 
 Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
                                                   const pb::JobReply& job,
                                                   object_store::Directory& directory) {
-  std::vector<pb::ModelTable> tables;
-  for (const pb::TableSpec& spec : job.spec().tables())
-    *tables.emplace_back().mutable_spec() = spec;
+  std::set<std::string> servers_without_storage;
+  return export_version(options, job, ShardVersion::kSealed, directory, servers_without_storage);
+}
 
-  ShardExporter exporter(options, job, directory);
-  RETURN_IF_ERROR(exporter.create_staging_directory());
-  std::vector<ShardParts> shards(job.shard_map().shards_size());
-  RETURN_IF_ERROR(process_shards(options, job, kMaxUploadCount, [&](ShardHolder& holder) {
-    ASSIGN_OR_RETURN(shards[holder.shard], exporter.export_shard(holder));
-    return Status();
-  }));
-  for (const ShardParts& parts : shards) add_parts(parts, tables);
-  return tables;
+Result<std::vector<pb::ModelTable>> export_snapshot_shards(
+    const RunOptions& options, const pb::JobReply& job, object_store::Directory& directory,
+    std::set<std::string>& servers_without_storage) {
+  const auto& server_ids = job.latest_snapshot().request().server_ids();
+  std::list<BackgroundTask<Status>> renewals;
+  for (const protocol::ServerId server_id : std::set(server_ids.begin(), server_ids.end())) {
+    renewals.emplace_back(options, [&job, server_id](const RunOptions& options) {
+      return renew_scans(options, job, job.shard_map().servers(server_id));
+    });
+  }
+  return export_version(options, job, ShardVersion::kSnapshot, directory, servers_without_storage);
 }
 
 }  // namespace spotps::submit

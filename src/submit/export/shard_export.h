@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <string>
 #include <vector>
 
 #include "models/store/model.pb.h"
@@ -17,5 +19,14 @@ namespace spotps::submit {
 Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
                                                   const pb::JobReply& job,
                                                   object_store::Directory& directory);
+
+// The same for job.latest_snapshot(). The result has a second entry for each table, after all first
+// ones, with the rows that a model omits. A shard has one scan, so any failure is final.
+//
+// The shards of servers_without_storage, by address, pass through this process. A server that
+// cannot write to directory is added.
+Result<std::vector<pb::ModelTable>> export_snapshot_shards(
+    const RunOptions& options, const pb::JobReply& job, object_store::Directory& directory,
+    std::set<std::string>& servers_without_storage);
 
 }  // namespace spotps::submit

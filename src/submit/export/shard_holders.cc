@@ -63,9 +63,10 @@ class ShardMatching {
 
 class HolderSelector {
  public:
-  HolderSelector(const RunOptions& options, const pb::JobReply& job)
+  HolderSelector(const RunOptions& options, const pb::JobReply& job, ShardVersion version)
       : options_(options),
         job_(job),
+        version_(version),
         first_holder_ids_(choose_first_holders(job.shard_map())),
         shard_map_(job.shard_map()) {}
 
@@ -73,11 +74,13 @@ class HolderSelector {
   Status process_shard(client::OperatorClient& client, protocol::ShardId shard,
                        absl::FunctionRef<Status(ShardHolder&)> process) {
     const base::TimePoint start_time = std::chrono::steady_clock::now();
-    for (base::Duration timeout = kFirstRequestTimeout;;) {
+    base::Duration timeout =
+        version_ == ShardVersion::kSealed ? kFirstRequestTimeout : options_.outage_timeout;
+    while (true) {
       Status error = make_error(ErrorCode::kUnavailable, "it has no holder");
       const base::TimePoint round_start_time = std::chrono::steady_clock::now();
       for (const pb::ShardMap::Server& server : list_holder_servers(shard)) {
-        ShardHolder holder{client, job_, shard, server.name(), server.address(), timeout};
+        ShardHolder holder{client, job_, shard, server.name(), server.address(), timeout, version_};
         error = process(holder);
         if (!holder.has_failed) return error;
         const std::lock_guard lock(mutex_);
@@ -98,6 +101,9 @@ class HolderSelector {
   // A server that has timed out comes last, so that it delays few shards.
   std::vector<pb::ShardMap::Server> list_holder_servers(protocol::ShardId shard) {
     const std::lock_guard lock(mutex_);
+    if (version_ == ShardVersion::kSnapshot) {
+      return {shard_map_.servers(job_.latest_snapshot().request().server_ids(shard))};
+    }
     std::vector<pb::ShardMap::Server> servers;
     for (const protocol::ServerId server_id : protocol::list_holders(shard_map_.shards(shard))) {
       servers.insert(server_id == first_holder_ids_[shard] ? servers.begin() : servers.end(),
@@ -129,6 +135,7 @@ class HolderSelector {
 
   const RunOptions& options_;
   const pb::JobReply& job_;
+  const ShardVersion version_;
   const std::vector<protocol::ServerId> first_holder_ids_;
 
   std::mutex mutex_;
@@ -146,8 +153,10 @@ std::vector<protocol::ServerId> choose_first_holders(const pb::ShardMap& map) {
 pb::SealedShard ShardHolder::describe_shard() const {
   pb::SealedShard description;
   description.set_shard(shard);
-  description.set_sealed_index(job.sealed_index());
-  description.set_sealed_hash(job.sealed_hash());
+  const bool is_sealed = version == ShardVersion::kSealed;
+  description.set_sealed_index(is_sealed ? job.sealed_index() : job.latest_snapshot().log_index());
+  description.set_sealed_hash(is_sealed ? job.sealed_hash() : job.latest_snapshot().log_hash());
+  description.set_is_of_snapshot(!is_sealed);
   return description;
 }
 
@@ -183,12 +192,12 @@ Status check_is_sealed(const pb::JobReply& job, uint64_t job_id) {
 }
 
 Status process_shards(const RunOptions& options, const pb::JobReply& job, int thread_count,
-                      absl::FunctionRef<Status(ShardHolder&)> process) {
+                      absl::FunctionRef<Status(ShardHolder&)> process, ShardVersion version) {
   // The first error interrupts the other threads, which may be waiting for a server.
   std::stop_source stop_source;
   const std::stop_callback forward_stop(options.stop_token, [&] { stop_source.request_stop(); });
   Status first_error;
-  HolderSelector selector(options, job);
+  HolderSelector selector(options, job, version);
   const int shard_count = job.shard_map().shards_size();
   std::atomic<int> next_shard = 0;
   const auto process_remaining_shards = [&]() -> Status {

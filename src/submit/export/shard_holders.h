@@ -11,7 +11,11 @@
 
 namespace spotps::submit {
 
-// One try at one shard of the sealed job, on one of the servers that hold it.
+// The rows of the sealed job, which every holder has, or those of JobReply.latest_snapshot, which
+// one server can give once.
+enum class ShardVersion { kSealed, kSnapshot };
+
+// One try at one shard, on one of the servers that hold it.
 struct ShardHolder {
   client::OperatorClient& client;
   const pb::JobReply& job;
@@ -19,6 +23,7 @@ struct ShardHolder {
   const std::string& server_name;
   const std::string& address;
   const base::Duration timeout;  // Of one request.
+  const ShardVersion version = ShardVersion::kSealed;
   bool has_failed = false;
   bool has_timed_out = false;
 
@@ -38,7 +43,8 @@ Status check_is_sealed(const pb::JobReply& job, uint64_t job_id);
 // again with the next holder in the current shard map, for up to options.outage_timeout. Any other
 // error is returned at once.
 Status process_shards(const RunOptions& options, const pb::JobReply& job, int thread_count,
-                      absl::FunctionRef<Status(ShardHolder&)> process);
+                      absl::FunctionRef<Status(ShardHolder&)> process,
+                      ShardVersion version = ShardVersion::kSealed);
 
 // Returns the server that process_shards tries first for each shard. It minimizes the most shards
 // of any server, whose link would limit an export: a fast server has more replicas, but no faster

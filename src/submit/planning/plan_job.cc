@@ -34,7 +34,7 @@ uint32_t choose_shard_count(uint32_t server_count) {
 
 pb::JobSpec make_base_spec(const JobOptions& options) {
   pb::JobSpec spec;
-  spec.set_job_id(std::max<uint64_t>(base::generate_system_random(), 1));  // 0 means no job.
+  spec.set_job_id(generate_job_id());
   spec.set_model(options.model);
   spec.set_staleness_bound(options.staleness_bound);
   spec.set_server_count(options.server_count);
@@ -103,6 +103,17 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
 }
 
 }  // namespace
+
+uint64_t generate_job_id() {
+  return std::max<uint64_t>(base::generate_system_random(), 1);  // 0 means no job.
+}
+
+void plan_shards(const JobOptions& options, pb::JobSpec& spec) {
+  spec.set_server_count(options.server_count);
+  // The shards of a sequential job set its rounding; see plan_input.
+  if (options.shard_count || spec.partition_count() == 1) return;
+  spec.set_shard_count(choose_shard_count(options.server_count));
+}
 
 Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scratch_directory) {
   ASSIGN_OR_RETURN(const pb::ModelKind kind, validate_job_options(options));

@@ -79,6 +79,11 @@ struct JobOptions {
 // must be converted.
 Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scratch_directory);
 
+uint64_t generate_job_id();
+
+// Adapts a restored job to the servers of options.
+void plan_shards(const JobOptions& options, pb::JobSpec& spec);
+
 // Adapts a planned job to a warm start from a model that was trained on initial_example_count
 // examples. Idempotent.
 void adapt_to_warm_start(uint64_t initial_example_count, pb::JobSpec& spec);

@@ -24,7 +24,6 @@
 namespace spotps::submit {
 namespace {
 
-constexpr const char* kCommitHistoryName = "commits.tsv";
 constexpr const char* kReportName = "report.json";
 constexpr std::string_view kClaimedDirectoryPrefix = ".spotps-export-";
 constexpr size_t kClaimedDirectoryDigitCount = 16;

@@ -9,6 +9,8 @@
 
 namespace spotps::submit {
 
+inline constexpr const char* kCommitHistoryName = "commits.tsv";
+
 // Directories beside model/ in a local output.
 inline constexpr const char* kPartialModelName = "model.partial";
 inline constexpr const char* kRejectedModelName = "rejected-model";

@@ -6,24 +6,22 @@
 #include <cstdio>
 
 #include "base/file_system.h"
-#include "models/custom/custom_manifest.h"
-#include "models/model.h"
-#include "models/store/model_input.h"
 #include "models/workload_packing.h"
 #include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/quality_gate.h"
 #include "submit/evaluation/validation_copy.h"
 #include "submit/export/commit_history.h"
+#include "submit/export/model_metadata.h"
 #include "submit/export/shard_export.h"
 #include "submit/export/shard_holders.h"
 #include "submit/job_errors.h"
-#include "submit/planning/model_settings.h"
 #include "submit/planning/prepare_job.h"
 #include "submit/publication/job_output.h"
 #include "submit/publication/mount_watchdog.h"
 #include "submit/resume/input_check.h"
 #include "submit/resume/job_command.h"
 #include "submit/resume/model_identity.h"
+#include "submit/snapshots/snapshot_store.h"
 #include "table/shard_writer.h"
 
 namespace spotps::submit {
@@ -52,7 +50,9 @@ class ResultWriter {
         options_, [&](const RunOptions& options) -> Result<std::string> {
           ASSIGN_OR_RETURN(const auto client,
                            client::OperatorClient::create(options.cluster, options.stop_token));
-          return fetch_commit_history(*client, job_.spec(), status, options.outage_timeout);
+          // A job that was sealed early has a reason, and its model is never published.
+          return fetch_commit_history(options, *client, job_.spec(), status.committed_unit_count(),
+                                      /*must_be_complete=*/status.failure_reason().empty());
         });
     BackgroundTask<Status> input_task(options_, [&](const RunOptions& options) {
       return check_input_before_publishing(options, job_.spec(), workload_);
@@ -96,29 +96,13 @@ class ResultWriter {
   }
 
   Result<pb::ModelMetadata> write_parts(const pb::JobStatus& status) {
-    const pb::JobSpec& spec = job_.spec();
     RETURN_IF_ERROR(output_.begin_export());
     const auto tables = export_shards(options_, job_, output_.get_part_directory());
     if (tables.status().code() == table::kValueNotFinite) return fail_job(tables.status());
     RETURN_IF_ERROR(tables.status());
-    pb::ModelMetadata metadata;
-    metadata.set_job_id(spec.job_id());
-    metadata.set_model(spec.model());
-    metadata.set_example_count(spec.initial_example_count() + status.totals().example_count());
-    *metadata.mutable_model_settings() = workload_.model();
-    *metadata.mutable_input_schema() = models::get_model_schema(workload_);
-    *metadata.mutable_job_settings() = spec.settings();
-    if (const float ratio = workload_.training().uncapped_scale_ratio(); ratio > 0) {
-      (*metadata.mutable_job_settings())[kUncappedScaleRatioSetting] = fmt::to_string(ratio);
-    }
-    // The conversion of the job has replaced them, so a warm start must not inherit them.
-    if (!spec.legacy_tables().empty())
-      remove_legacy_rate_settings(*metadata.mutable_job_settings());
-    models::store_detected_label_type(workload_, metadata);
+    pb::ModelMetadata metadata = make_model_metadata(job_, workload_, status.totals(), *tables);
     store_prediction_use(status, metadata);
-    store_model_identity(options_.command_identity, spec, metadata);
-    metadata.set_shard_count(job_.shard_map().shards_size());
-    metadata.mutable_tables()->Assign(tables->begin(), tables->end());
+    store_model_identity(options_.command_identity, job_.spec(), metadata);
     return metadata;
   }
 
@@ -183,6 +167,7 @@ Status finish_job(const RunOptions& options, client::OperatorClient& client, uin
       client.control_job(job_id, client::make_control_request(action, failure_reason), timeout)
           .status());
   remove_job_files(job.spec());
+  if (!failure_reason.empty()) remove_job_snapshots(options, job.spec());
   return {};
 }
 

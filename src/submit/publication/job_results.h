@@ -21,7 +21,7 @@ Status write_job_results(const RunOptions& options, client::OperatorClient& clie
 Status check_owns_job(const RunOptions& options, const pb::JobSpec& spec);
 
 // If check_owns_job passes, has "exported" logged, or "failed" if failure_reason is not empty, and
-// calls remove_job_files.
+// calls remove_job_files. A failed job also loses its snapshots.
 Status finish_job(const RunOptions& options, client::OperatorClient& client, uint64_t job_id,
                   const std::string& failure_reason);
 

@@ -74,6 +74,7 @@ protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata&
       {"resumed_example_count", measurements.resumed_example_count},
       {"bad_row_count", totals.bad_row_count()},
       {"unit_count", status.committed_unit_count()},
+      {"restored_unit_count", measurements.restored_unit_count},
       {"partition_count", status.partition_count()},
       {"clock_count", status.clock_count()},
       {"row_count", row_count},

@@ -13,6 +13,7 @@ namespace spotps::submit {
 // What one call of run_job measured.
 struct RunMeasurements {
   uint64_t resumed_example_count = 0;  // Committed before the call.
+  uint64_t restored_unit_count = 0;
   double wall_seconds = 0;
   double warm_start_seconds = 0;
   double export_seconds = 0;

@@ -134,7 +134,8 @@ Status check_job_input(const JobCommand& command, const pb::Workload& workload, 
 
 Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec, bool is_sealed) {
   const RunOptions& run = command.run;
-  if (run.job_id != 0 && run.job_id != spec.job_id()) {
+  if (run.job_id != 0 && run.job_id != spec.job_id() &&
+      std::ranges::count(spec.restore().previous_job_ids(), run.job_id) == 0) {
     return make_error(kOtherJobUnfinished, "--job-id is {}, but the unfinished job is another",
                       run.job_id);
   }
@@ -204,13 +205,17 @@ Status check_may_start_job(const RunOptions& run) {
                     run.job_id);
 }
 
-Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
-                                      bool is_sealed) {
+Result<pb::JobSpec> revise_stored_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
+                                       bool is_sealed) {
   JobOptions job = command.job;
   job.input.merges_binary_types = stored_spec.rule_version() != 0;
-  Result<pb::JobSpec> spec =
-      revise_spec({job, command.run, command.scratch_directory, command.is_job_in_output},
-                  stored_spec, is_sealed);
+  return revise_spec({job, command.run, command.scratch_directory, command.is_job_in_output},
+                     stored_spec, is_sealed);
+}
+
+Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
+                                      bool is_sealed) {
+  Result<pb::JobSpec> spec = revise_stored_spec(command, stored_spec, is_sealed);
   if (spec.ok()) return spec;
   return make_error(
       spec.status().code(),

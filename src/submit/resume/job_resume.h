@@ -19,4 +19,8 @@ Status check_may_start_job(const RunOptions& run);
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed);
 
+// As make_resumed_spec, without advice on an unfinished job in its errors.
+Result<pb::JobSpec> revise_stored_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
+                                       bool is_sealed);
+
 }  // namespace spotps::submit

@@ -32,10 +32,13 @@ Status plan_warm_start(const pb::ModelMetadata& metadata, pb::JobSpec& spec) {
 }
 
 Status load_warm_start(const RunOptions& options, const pb::JobSpec& spec) {
-  ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
+  ASSIGN_OR_RETURN(const std::string location, spec.has_restore()
+                                                   ? models::get_load_location(spec)
+                                                   : locate_planned_init_model(options, spec));
   spdlog::info("no worker is loading {}, so it passes through this machine", location);
-  ASSIGN_OR_RETURN(models::LoadUnits units,
-                   models::LoadUnits::open(location, spec, {.stop_token = options.stop_token}));
+  ASSIGN_OR_RETURN(
+      models::LoadUnits units,
+      models::LoadUnits::open_for_load(location, spec, {.stop_token = options.stop_token}));
   const WorkerOptions worker_options = {
       .coordinators = fmt::to_string(fmt::join(options.cluster.coordinators, ",")),
       .credentials_directory = options.cluster.credentials_directory,

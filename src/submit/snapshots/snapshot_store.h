@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <vector>
+
+#include "object_store/retry_policy.h"
+#include "submit/run_options.h"
+
+namespace spotps::submit {
+
+// A directory OUTPUT/snapshots/NAME.
+struct SnapshotEntry {
+  std::string name;
+  uint64_t sequence_number = 0;  // Above those of all entries that existed at its creation.
+  uint64_t job_id = 0;
+  bool is_complete = false;  // It has model.json.
+};
+
+// Returns whether the job of spec has written entry, or has replaced the job that did.
+bool is_snapshot_of_job(const SnapshotEntry& entry, const pb::JobSpec& spec);
+
+// The snapshots in --output. Other files in their parent directory are the user's.
+class SnapshotStore {
+ public:
+  // Performs no I/O.
+  explicit SnapshotStore(const RunOptions& options);
+
+  const object_store::RetryPolicy& get_retry_policy() const { return retry_; }
+  std::string locate_snapshot(const std::string& name) const;
+
+  // Returns the newest first.
+  Result<std::vector<SnapshotEntry>> list_snapshots() const;
+
+  // Returns the name of a new, empty directory.
+  Result<std::string> create_snapshot(uint64_t sequence_number, uint64_t job_id) const;
+
+  // Removes model.json first, so that an interruption leaves an incomplete snapshot.
+  Status remove_snapshot(const std::string& name) const;
+
+  // For the end of a job. Logs a warning after an error.
+  void remove_snapshots(absl::FunctionRef<bool(const SnapshotEntry&)> is_selected) const;
+
+ private:
+  // Both return paths relative to location_.
+  Result<std::vector<std::string>> list_local_paths() const;
+  Result<std::vector<std::string>> list_remote_paths() const;
+
+  const bool is_local_;
+  const std::string location_;
+  const object_store::RetryPolicy retry_;
+};
+
+// Removes the snapshots of a job that was cancelled or has failed.
+void remove_job_snapshots(const RunOptions& options, const pb::JobSpec& spec);
+
+// For an output with a model, to which no other job can publish.
+void remove_all_snapshots(const RunOptions& options);
+
+}  // namespace spotps::submit
