@@ -11,3 +11,9 @@ add_executable(wire_fuzzer EXCLUDE_FROM_ALL wire_fuzzer.cc ../unit/server/server
 target_include_directories(wire_fuzzer PRIVATE ..)
 target_link_libraries(wire_fuzzer PRIVATE spotps_server GTest::gtest)
 target_link_options(wire_fuzzer PRIVATE -fsanitize=fuzzer)
+
+add_executable(snapshot_fuzzer EXCLUDE_FROM_ALL snapshot_fuzzer.cc
+                               ../unit/submit/snapshot_properties.cc)
+target_include_directories(snapshot_fuzzer PRIVATE ..)
+target_link_libraries(snapshot_fuzzer PRIVATE spotps_submit spotps_coordinator)
+target_link_options(snapshot_fuzzer PRIVATE -fsanitize=fuzzer)

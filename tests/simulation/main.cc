@@ -28,6 +28,8 @@ void add_result(const RunResult& result, RunResult& totals) {
   totals.job_count += result.job_count;
   totals.pause_count += result.pause_count;
   totals.cancel_count += result.cancel_count;
+  totals.snapshot_count += result.snapshot_count;
+  totals.restore_count += result.restore_count;
   totals.fault_count += result.fault_count;
   totals.disk_loss_count += result.disk_loss_count;
   totals.rejected_push_count += result.rejected_push_count;
@@ -46,12 +48,14 @@ int main(int argc, char** argv) {
   uint64_t max_failure_count = 20;
   unsigned thread_count = std::thread::hardware_concurrency();
   bool is_tracing = false;
+  bool takes_snapshots = false;
   CLI::App app("Runs the production nodes in a deterministic simulation and checks P1-P5.");
   app.add_option("--seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of seeds");
   app.add_option("--threads", thread_count, "The number of threads");
   app.add_option("--max-failures", max_failure_count, "Stop after this many failing seeds");
   app.add_flag("--trace", is_tracing, "Print every fault, message and log batch");
+  app.add_flag("--snapshots", takes_snapshots, "Also take snapshots, and restore them");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, report_crash);
   std::signal(SIGSEGV, report_crash);
@@ -67,7 +71,8 @@ int main(int argc, char** argv) {
   const auto run_seeds = [&] {
     while (failed_count < max_failure_count &&
            (current_seed = next_seed++) < first_seed + seed_count) {
-      const RunResult result = spotps::simulation::run_random_job(current_seed, is_tracing);
+      const RunResult result =
+          spotps::simulation::run_random_job(current_seed, is_tracing, takes_snapshots);
       const std::lock_guard lock(mutex);
       add_result(result, totals);
       if (result.violation.empty()) {
@@ -82,8 +87,8 @@ int main(int argc, char** argv) {
   for (std::thread& thread : threads) thread = std::thread(run_seeds);
   for (std::thread& thread : threads) thread.join();
 
-  fmt::print("{} jobs, {} pauses, {} cancels, ", totals.job_count, totals.pause_count,
-             totals.cancel_count);
+  fmt::print("{} jobs, {} pauses, {} cancels, {} snapshots, {} restores, ", totals.job_count,
+             totals.pause_count, totals.cancel_count, totals.snapshot_count, totals.restore_count);
   fmt::print("{:.1f} simulated hours, {} faults, {} disk losses, {} terms, {} map versions, ",
              totals.simulated_seconds / 3600, totals.fault_count, totals.disk_loss_count,
              totals.term_count, totals.map_version_count);

@@ -5,6 +5,7 @@
 
 #include "protocol/quantized_rows.h"
 #include "protocol/window_state.h"
+#include "simulation/simulated_snapshots.h"
 
 namespace spotps::simulation {
 namespace {
@@ -106,6 +107,7 @@ protocol::Clock PromiseChecker::get_last_required_clock(protocol::Clock read_clo
 
 void PromiseChecker::record_outcome(const client::Grant& grant, PushOutcome outcome) {
   outcomes_[grant.attempt_id] = outcome;
+  if (restored_snapshot_ && grant.unit.clock == protocol::kLoadClock) return;
   if (outcome == PushOutcome::kSaved || get_winner(grant.unit) == grant.attempt_id) {
     for (uint32_t index = 0; index < grant.unit_count; ++index) {
       check_marker(grant.get_unit(index), 1, grant.attempt_id, "an acknowledgement");
@@ -113,9 +115,9 @@ void PromiseChecker::record_outcome(const client::Grant& grant, PushOutcome outc
   }
 }
 
-void PromiseChecker::check_sums(const Model& model) {
+void PromiseChecker::check_sums(const Model& model, std::span<const protocol::UnitId> units) {
   std::map<uint64_t, int64_t> expected_sums;
-  for (const protocol::UnitId unit : units_) {
+  for (const protocol::UnitId unit : units) {
     const SumUpdate update(unit);
     for (size_t index = 0; index < update.keys.size(); ++index) {
       expected_sums[update.keys[index]] += update.values[index];
@@ -157,24 +159,46 @@ void PromiseChecker::check_window_sums(const Model& model) {
 }
 
 void PromiseChecker::check_model(const Model& model) {
-  check_sums(model);
+  check_sums(model, units_);
   for (const auto& [key, row] : model[kWindowTable]) {
     if (row.starts_with(std::string(kWindowDimension * sizeof(float), 0))) {
       simulator_.report_violation(fmt::format("P5: the window of key {} is open at the seal", key));
     }
   }
-  const auto& rows = model[kMarkerTable];
-  if (rows.size() != marker_keys_.size()) {
-    return simulator_.report_violation(
-        fmt::format("P5: the model has {} rows; expected {}", rows.size(), marker_keys_.size()));
-  }
-  for (size_t index = 0; index < marker_keys_.size(); ++index) {
-    std::array<int64_t, 2> values{};
-    const auto row = rows.find(marker_keys_[index]);
-    if (row != rows.end()) std::memcpy(values.data(), row->second.data(), sizeof(values));
-    check_marker(units_[index / kMarkersPerUnit], values[0], values[1], "the model");
-  }
+  check_markers(model, units_);
   if (has_window_tables_) check_window_sums(model);
+}
+
+void PromiseChecker::check_markers(const Model& model, std::span<const protocol::UnitId> units) {
+  const auto& rows = model[kMarkerTable];
+  if (rows.size() != units.size() * kMarkersPerUnit) {
+    return simulator_.report_violation(fmt::format("P5: the model has {} rows; expected {}",
+                                                   rows.size(), units.size() * kMarkersPerUnit));
+  }
+  for (const protocol::UnitId unit : units) {
+    for (const uint64_t key : get_marker_keys(unit)) {
+      std::array<int64_t, 2> values{};
+      const auto row = rows.find(key);
+      if (row != rows.end()) std::memcpy(values.data(), row->second.data(), sizeof(values));
+      check_marker(unit, values[0], values[1], "the model");
+    }
+  }
+}
+
+void PromiseChecker::check_snapshot(const SimulatedSnapshot& snapshot) {
+  std::vector units(units_.begin(), std::ranges::lower_bound(units_, protocol::UnitId{0, 0}));
+  for (const auto& [unit, attempt_id] : snapshot.history) {
+    check_marker(unit, 1, attempt_id, "the history of a snapshot");
+    units.push_back(unit);
+  }
+  check_sums(snapshot.rows, units);
+  check_markers(snapshot.rows, units);
+}
+
+void PromiseChecker::restore_snapshot(std::shared_ptr<const SimulatedSnapshot> snapshot) {
+  forget_attempts();
+  check_snapshot(*snapshot);  // Its attempts become the winners.
+  restored_snapshot_ = std::move(snapshot);
 }
 
 void PromiseChecker::check_history(const CommitHistory& history) {

@@ -42,6 +42,8 @@ struct SumUpdate {
 
 using CommitHistory = std::vector<std::pair<protocol::UnitId, protocol::AttemptId>>;
 
+struct SimulatedSnapshot;
+
 // Checks P1, P2, P3 and P5 of docs/guarantees.md against what the clients saw, and reports
 // violations to the simulator.
 class PromiseChecker {
@@ -62,14 +64,21 @@ class PromiseChecker {
   void check_history(const CommitHistory& history);
   void forget_attempts();
 
+  // Checks that the rows have exactly the units of the history, and the warm start.
+  void check_snapshot(const SimulatedSnapshot& snapshot);
+  // Makes a copy of a job's checker that of a job which restores one of its snapshots.
+  void restore_snapshot(std::shared_ptr<const SimulatedSnapshot> snapshot);
+  const SimulatedSnapshot* get_restored_snapshot() const { return restored_snapshot_.get(); }
+
   std::optional<PushOutcome> get_outcome(protocol::AttemptId attempt_id) const;
   std::optional<protocol::AttemptId> get_winner(protocol::UnitId unit) const;
   size_t count_outcomes(PushOutcome outcome) const;
 
  private:
   protocol::Clock get_last_required_clock(protocol::Clock read_clock) const;
-  void check_sums(const Model& model);
   void check_window_sums(const Model& model);
+  void check_sums(const Model& model, std::span<const protocol::UnitId> units);
+  void check_markers(const Model& model, std::span<const protocol::UnitId> units);
   void check_marker(protocol::UnitId unit, int64_t count, protocol::AttemptId attempt_id,
                     std::string_view source);
 
@@ -83,6 +92,7 @@ class PromiseChecker {
   std::map<protocol::UnitId, protocol::AttemptId>
       winners_;  // The attempt that was first seen to be applied.
   std::map<protocol::AttemptId, PushOutcome> outcomes_;
+  std::shared_ptr<const SimulatedSnapshot> restored_snapshot_;
 };
 
 using CheckersByJob = std::map<uint64_t, PromiseChecker>;

@@ -80,24 +80,36 @@ void schedule_disk_growth(SimulatedCluster& cluster, Host& server) {
   });
 }
 
+// As check_export, and restores the job each time that the operator has cancelled it for that.
+bool check_export_after_restores(SimulatedCluster& cluster) {
+  constexpr size_t kMaxRestoreCount = 3;
+  SimulatedOperator& submitter = cluster.submitter;
+  while (true) {
+    submitter.restore_probability = submitter.replaced_job_ids.size() < kMaxRestoreCount ? 0.05 : 0;
+    if (!cluster.check_export()) return false;
+    if (!submitter.replaced_job_ids.contains(cluster.spec.job_id())) return true;
+    if (!cluster.restore_job()) return false;
+  }
+}
+
 // Returns once the last job has been exported. Any other may be cancelled.
 bool run_jobs(SimulatedCluster& cluster, uint64_t job_count) {
   if (!cluster.start_job()) return false;
   for (uint64_t index = 1; index < job_count; ++index) {
     cluster.submitter.cancel_probability = cluster.simulator.draw_boolean(0.4) ? 0.1 : 0;
-    if (!cluster.check_export() || !cluster.start_next_job()) return false;
+    if (!check_export_after_restores(cluster) || !cluster.start_next_job()) return false;
   }
   cluster.submitter.cancel_probability = 0;
-  return cluster.check_export();
+  return check_export_after_restores(cluster);
 }
 
 }  // namespace
 
-RunResult run_random_job(uint64_t seed, bool is_tracing) {
+RunResult run_random_job(uint64_t seed, bool is_tracing, bool takes_snapshots) {
   Simulator simulator(seed);
   simulator.is_tracing = is_tracing;
   const base::TimePoint start_time = simulator.now();
-  const bool is_workers_only = simulator.draw_boolean(0.1);
+  const bool is_workers_only = simulator.draw_boolean(0.1) && !takes_snapshots;
   const uint64_t job_count =
       !is_workers_only && simulator.draw_boolean(0.4) ? simulator.draw_integer(2, 4) : 1;
   ClusterShape shape = draw_shape(simulator, is_workers_only, job_count);
@@ -109,11 +121,13 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
   if ((seed - 1) / 1000 % 2 == 1) shape.split_length = 4 * simulator.draw_integer(0, 4);
   // Every second four thousand seeds vary the zones and replicas, and wait for restarts.
   if ((seed - 1) / 4000 % 2 == 1) draw_replication(simulator, shape);
+  shape.takes_snapshots = takes_snapshots;
   SimulatedCluster cluster(simulator, shape);
+  cluster.submitter.snapshot_probability = takes_snapshots ? 0.2 : 0;
   RandomFaults faults(cluster, is_workers_only);
   // Every second two thousand seeds change the servers' addresses and names.
   if ((seed - 1) / 2000 % 2 == 1 && !is_workers_only) {
-    faults.enable_identity_faults(/*renames_servers=*/job_count == 1);
+    faults.enable_identity_faults(/*renames_servers=*/job_count == 1 && !takes_snapshots);
   }
   if (!is_workers_only && simulator.draw_boolean(0.3)) cluster.submitter.pause_probability = 0.05;
   simulator.trace(fmt::format("each disk has {} bytes", cluster.shape.disk_capacity_bytes));
@@ -127,6 +141,8 @@ RunResult run_random_job(uint64_t seed, bool is_tracing) {
           .job_count = job_count,
           .pause_count = cluster.submitter.pause_count,
           .cancel_count = cluster.submitter.cancelled_job_ids.size(),
+          .snapshot_count = cluster.submitter.snapshot_count,
+          .restore_count = cluster.submitter.replaced_job_ids.size(),
           .fault_count = faults.get_fault_count(),
           .disk_loss_count = faults.get_disk_loss_count(),
           .rejected_push_count = cluster.get_checker().count_outcomes(PushOutcome::kRejected),

@@ -11,6 +11,8 @@ struct RunResult {
   uint64_t job_count = 0;
   uint64_t pause_count = 0;
   uint64_t cancel_count = 0;
+  uint64_t snapshot_count = 0;
+  uint64_t restore_count = 0;
   uint64_t fault_count = 0;
   uint64_t disk_loss_count = 0;
   uint64_t rejected_push_count = 0;
@@ -22,6 +24,6 @@ struct RunResult {
 };
 
 // Runs one or more jobs on a cluster. Its shape, thresholds and faults all follow from seed.
-RunResult run_random_job(uint64_t seed, bool is_tracing = false);
+RunResult run_random_job(uint64_t seed, bool is_tracing = false, bool takes_snapshots = false);
 
 }  // namespace spotps::simulation

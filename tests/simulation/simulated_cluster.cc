@@ -82,7 +82,10 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterShape cluster_sh
     SPOTPS_CHECK(server.disk->create_directories(fmt::format("/data/{}", kUnknownJobName)).ok());
   }
   checkers_.try_emplace(spec.job_id(), simulator, spec);
-  if (shape.load_unit_count > 0) workers.push_back({.name = "loader", .is_loader = true});
+  if (shape.load_unit_count > 0 || shape.takes_snapshots) {
+    workers.push_back({.name = "loader", .is_loader = true});
+  }
+  submitter.on_snapshot = [this](const auto& snapshot) { get_checker().check_snapshot(snapshot); };
   network.observer = [this](const Packet& packet) { observe_packet(packet); };
   submitter.deadline = simulator.now() + 3 * kLivenessTimeout;
 }
@@ -98,10 +101,22 @@ bool SimulatedCluster::start_next_job() {
     if (!submitter.finish_job()) return false;
   }
   ended_specs_.push_back(std::exchange(spec, make_job_spec(shape, simulator.generate_random())));
+  submitter.latest_snapshot = submitter.restored_snapshot = nullptr;
   submitter.repeat_submission(ended_specs_.front());
   checkers_.try_emplace(spec.job_id(), simulator, spec);
   for (Host& worker : workers) start_host(worker);
   simulator.run_for(simulator.draw_duration(1ms, 3s));
+  return submitter.submit_job(spec);
+}
+
+bool SimulatedCluster::restore_job() {
+  const auto snapshot = submitter.restored_snapshot = submitter.latest_snapshot;
+  const PromiseChecker& previous_checker = get_checker();
+  ended_specs_.push_back(spec);
+  spec =
+      make_restored_spec(*snapshot, simulator.generate_random() | 1, simulator.draw_integer(1, 6));
+  checkers_.try_emplace(spec.job_id(), previous_checker).first->second.restore_snapshot(snapshot);
+  for (Host& worker : workers) start_host(worker);
   return submitter.submit_job(spec);
 }
 

@@ -20,6 +20,7 @@ struct ClusterShape {
   protocol::Clock clock_count = 8;
   uint32_t staleness_bound = 1;
   uint32_t load_unit_count = 0;
+  bool takes_snapshots = false;
   uint32_t max_run_length = 1;
   // If set, workers prepare their runs. 0 lists no splits.
   std::optional<uint32_t> split_length;
@@ -70,6 +71,10 @@ class SimulatedCluster {
   // Ends the job unless it was cancelled, submits another of the same shape, and starts workers.
   // Requires check_export. Faults may continue.
   bool start_next_job();
+
+  // Submits the job that continues the operator's latest snapshot, and starts a loader for it.
+  // Requires that the operator has cancelled the job for that.
+  bool restore_job();
 
   // Waits for the seal and checks an export, while faults may continue.
   bool check_export();

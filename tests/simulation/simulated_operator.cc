@@ -61,6 +61,13 @@ std::optional<pb::JobReply> SimulatedOperator::wait_for_seal() {
       cancelled_job_ids.insert(job_id_);
       if (control_job(pb::ControlRequest::CANCEL)) ended_job_ids.insert(job_id_);
       return std::nullopt;
+    } else if (latest_snapshot && simulator_.draw_boolean(restore_probability)) {
+      cancelled_job_ids.insert(job_id_);
+      replaced_job_ids.insert(job_id_);
+      if (control_job(pb::ControlRequest::CANCEL_FOR_RESTORE)) ended_job_ids.insert(job_id_);
+      return std::nullopt;
+    } else if (snapshot_probability > 0 && simulator_.draw_boolean(snapshot_probability)) {
+      take_snapshot(*job);
     } else if (is_paused) {
       if (simulator_.draw_boolean(0.2)) control_job(pb::ControlRequest::RESUME, job->log_index());
     } else if (pause_probability > 0 && pause_count < kMaxPauseCount &&
@@ -95,7 +102,7 @@ std::optional<Model> SimulatedOperator::export_model(std::optional<int> replica_
 }
 
 std::optional<CommitHistory> SimulatedOperator::read_history() {
-  CommitHistory history;
+  CommitHistory history = restored_snapshot ? restored_snapshot->history : CommitHistory();
   pb::Message request;
   request.mutable_history_request();
   while (const auto reply = call_coordinator(request)) {
@@ -185,11 +192,13 @@ std::optional<pb::JobReply> SimulatedOperator::get_job() {
 }
 
 std::optional<Model> SimulatedOperator::read_shard(const pb::JobReply& job, protocol::ShardId shard,
-                                                   protocol::ServerId server_id) {
+                                                   protocol::ServerId server_id,
+                                                   bool is_of_snapshot) {
   pb::Message message;
   pb::SnapshotRequest& request = *message.mutable_snapshot_request();
   request.set_shard(shard);
   request.set_min_applied_index(job.sealed_index());
+  if (is_of_snapshot) request.set_job_snapshot_hash(job.sealed_hash());
   Model rows;
   while (true) {
     const auto reply = call_once(job.shard_map().servers(server_id).address(), message);
@@ -204,7 +213,8 @@ std::optional<Model> SimulatedOperator::read_shard(const pb::JobReply& job, prot
 
 std::optional<Model> SimulatedOperator::upload_shard(const pb::JobReply& job,
                                                      protocol::ShardId shard,
-                                                     protocol::ServerId server_id) {
+                                                     protocol::ServerId server_id,
+                                                     bool is_of_snapshot) {
   const std::string& address = job.shard_map().servers(server_id).address();
   pb::Message message;
   message.mutable_upload_request()->set_upload_id(simulator_.generate_random());
@@ -212,6 +222,7 @@ std::optional<Model> SimulatedOperator::upload_shard(const pb::JobReply& job,
   sealed_shard.set_shard(shard);
   sealed_shard.set_sealed_index(job.sealed_index());
   sealed_shard.set_sealed_hash(job.sealed_hash());
+  sealed_shard.set_is_of_snapshot(is_of_snapshot);
   std::optional<Reply> reply;
   do {
     reply = call_once(address, message);
@@ -225,7 +236,7 @@ std::optional<Model> SimulatedOperator::upload_shard(const pb::JobReply& job,
     add_records(job.spec(), table, bucket.objects.at(part.file()).substr(table::kPartHeaderBytes),
                 rows);
   }
-  check_lookup(address, sealed_shard, job.spec().tables(0), rows);
+  if (!is_of_snapshot) check_lookup(address, sealed_shard, job.spec().tables(0), rows);
   return rows;
 }
 

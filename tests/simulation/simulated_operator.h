@@ -3,6 +3,7 @@
 #include "simulation/promise_checker.h"
 #include "simulation/simulated_bucket.h"
 #include "simulation/simulated_network.h"
+#include "simulation/simulated_snapshots.h"
 
 namespace spotps::simulation {
 
@@ -34,6 +35,15 @@ class SimulatedOperator final : private net::TransportHandler {
   // The probabilities that wait_for_seal pauses or cancels the job at each poll.
   double pause_probability = 0;
   double cancel_probability = 0;
+  // The same for a snapshot, and for the cancel that precedes the restore of latest_snapshot.
+  double snapshot_probability = 0;
+  double restore_probability = 0;
+  std::function<void(const SimulatedSnapshot&)> on_snapshot;
+  std::shared_ptr<const SimulatedSnapshot> latest_snapshot;
+  // Set from that cancel until the restored job has been replaced.
+  std::shared_ptr<const SimulatedSnapshot> restored_snapshot;
+  uint64_t snapshot_count = 0;
+  std::set<uint64_t> replaced_job_ids;
   // Unless this is set, a pause that the operator did not request is a violation.
   bool accepts_any_pause = false;
   bool accepts_shortage = false;  // The same, for pauses that name disk space or memory.
@@ -55,10 +65,12 @@ class SimulatedOperator final : private net::TransportHandler {
   std::optional<pb::Message> call_coordinator(const pb::Message& request);
   std::optional<pb::JobReply> get_job();
   bool control_job(pb::ControlRequest::Action action, protocol::LogIndex log_index = 0);
+  void take_snapshot(const pb::JobReply& previous_job);
+  // With is_of_snapshot, job has the position of a snapshot in place of the seal's.
   std::optional<Model> read_shard(const pb::JobReply& job, protocol::ShardId shard,
-                                  protocol::ServerId server_id);
+                                  protocol::ServerId server_id, bool is_of_snapshot = false);
   std::optional<Model> upload_shard(const pb::JobReply& job, protocol::ShardId shard,
-                                    protocol::ServerId server_id);
+                                    protocol::ServerId server_id, bool is_of_snapshot = false);
   void check_lookup(const std::string& address, const pb::SealedShard& shard,
                     const pb::TableSpec& spec, const Model& rows);
   void add_records(const pb::JobSpec& spec, uint32_t table, std::string_view records, Model& rows);

@@ -1,6 +1,7 @@
 #include "simulation/simulated_worker.h"
 
 #include "protocol/training_clocks.h"
+#include "simulation/simulated_snapshots.h"
 
 namespace spotps::simulation {
 namespace {
@@ -155,6 +156,10 @@ std::vector<base::Buffer> SimulatedWorker::encode_update(const client::Grant& gr
 
 void SimulatedWorker::add_unit_updates(const client::Grant& grant,
                                        client::UpdateBatch& batch) const {
+  const SimulatedSnapshot* const snapshot = get_checker().get_restored_snapshot();
+  if (snapshot != nullptr && grant.unit.clock == protocol::kLoadClock) {
+    return add_restored_rows(*snapshot, grant.unit.partition, batch);
+  }
   std::vector<int64_t> markers;
   for (size_t index = 0; index < kMarkersPerUnit; ++index) {
     markers.insert(markers.end(), {1, static_cast<int64_t>(grant.attempt_id)});

@@ -15,11 +15,12 @@ from pathlib import Path
 from .checker import check_history, summarize_history
 from .job_sequence import JobSequence
 from .recording import Interruption, Recording, RunSpec
+from .restore_sequence import RestoreSequence
 from .split_sequence import PausedSplitSequence, SplitSequence
 
 # These have no scenario file: they run consecutive jobs on separately started nodes.
 SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": SplitSequence,
-                      "paused_splits": PausedSplitSequence}
+                      "paused_splits": PausedSplitSequence, "restores": RestoreSequence}
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
              "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS, "zones", "three_replicas",

@@ -254,6 +254,9 @@ class JobSequence:
         self._is_export_interrupted.set()
         self._start_submitter(job)
         self._expect_exit_status(0)
+        self._download_output(job)
+
+    def _download_output(self, job: Job) -> None:
         for path, (contents, _) in list(self._storage.objects.items()):
             if not path.startswith("/bucket/output/"):
                 continue

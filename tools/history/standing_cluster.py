@@ -155,6 +155,12 @@ class StandingCluster:
         self._erase_disk(self._coordinators[index])
         self._erase_disk(self._servers[index])
 
+    def erase_disks(self, roles: list[str]) -> None:
+        """Requires that every process has exited."""
+        for node in self._coordinators + self._servers:
+            if node.name.partition("-")[0] in roles:
+                self._erase_disk(node)
+
     def _erase_disk(self, node: Node) -> None:
         # The etcd member may still write, so the directory is renamed first.
         with contextlib.suppress(FileNotFoundError):
