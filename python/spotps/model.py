@@ -31,6 +31,14 @@ def view_records(part_file: NDArray[np.uint8]) -> NDArray[Any]:
     return part_file[PART_HEADER_BYTE_COUNT:].view(np.dtype(record_type))
 
 
+def read_values(records: NDArray[Any]) -> NDArray[Any]:
+    """Returns the values of a part's records. Those stored as bfloat16 become float32."""
+    if "bfloat16_values" not in (records.dtype.names or ()):
+        return records["values"]
+    values: NDArray[Any] = records["bfloat16_values"].astype(np.uint32) << 16
+    return values.view(np.float32)
+
+
 class ModelTable:
     """One table of an exported model. Its rows are sorted at first use."""
 
@@ -78,7 +86,7 @@ class ModelTable:
     def _sorted_rows(self) -> tuple[NDArray[np.uint64], NDArray[Any]]:
         keys = np.concatenate([np.empty(0, np.uint64), *(part["key"] for part in self._parts)])
         values = np.concatenate([np.empty((0, self.dimension), self.dtype),
-                                 *(part["values"] for part in self._parts)])
+                                 *map(read_values, self._parts)])
         order = np.argsort(keys)
         return keys[order], values.take(order, axis=0)
 

@@ -236,4 +236,17 @@ void narrow_rows(const protocol::RowLayout& layout, std::span<std::byte* const> 
   });
 }
 
+base::Buffer widen_packed_rows(const protocol::RowLayout& layout,
+                               std::span<const std::byte> packed_rows) {
+  const size_t stride = kKeyBytes + layout.server_row_bytes;
+  base::Buffer output(packed_rows.size() / stride * get_record_bytes(layout));
+  for (std::byte* record = output.data(); !packed_rows.empty();
+       record += get_record_bytes(layout)) {
+    std::memcpy(record, packed_rows.data(), kKeyBytes);
+    widen_row(layout, &packed_rows[kKeyBytes], record + kKeyBytes);
+    packed_rows = packed_rows.subspan(stride);
+  }
+  return output;
+}
+
 }  // namespace spotps::table

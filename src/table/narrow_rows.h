@@ -4,11 +4,12 @@
 #include <cstdint>
 #include <span>
 
+#include "base/buffer.h"
 #include "protocol/row_layout.h"
 
 // Servers hold the rows of a table with bfloat16_storage or float16_storage in a narrow format:
-// 16-bit values, padded with zeros to a multiple of 4 bytes, and then the rest of the row. All
-// arithmetic, and everything that leaves a server, uses the format of RowLayout. Rows may be
+// 16-bit values, padded with zeros to a multiple of 4 bytes, and then the rest of the row. So do
+// checkpoints, shard copies and model files. Arithmetic and slices use RowLayout. Rows may be
 // unaligned.
 
 namespace spotps::table {
@@ -30,5 +31,9 @@ void widen_rows(const protocol::RowLayout& layout, std::span<std::byte* const> n
 // Narrows rows[i] to narrow_rows[i], with the random_seed seed ^ hashes[i].
 void narrow_rows(const protocol::RowLayout& layout, std::span<std::byte* const> rows, uint64_t seed,
                  const uint64_t* hashes, std::byte* const* narrow_rows);
+
+// Widens the rows of packed (key, row) pairs.
+base::Buffer widen_packed_rows(const protocol::RowLayout& layout,
+                               std::span<const std::byte> packed_rows);
 
 }  // namespace spotps::table

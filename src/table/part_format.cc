@@ -1,5 +1,7 @@
 #include "table/part_format.h"
 
+#include "table/narrow_rows.h"
+
 namespace spotps::table {
 namespace {
 
@@ -8,10 +10,12 @@ constexpr std::string_view kNpyMagic("\x93NUMPY\x01\x00", 8);
 constexpr size_t kDictionaryBytes = kPartHeaderBytes - kNpyMagic.size() - sizeof(uint16_t);
 
 std::string describe_fields(const pb::TableSpec& spec) {
-  const protocol::RowLayout layout = protocol::make_row_layout(spec);
-  std::string fields =
-      fmt::format("('key','<u8'),('values','{}',({},)),",
-                  spec.value_type() == pb::INT64 ? "<i8" : "<f4", layout.dimension);
+  const protocol::RowLayout layout = make_part_layout(spec);
+  const char* values_field = spec.value_type() == pb::INT64 ? "'values','<i8'" : "'values','<f4'";
+  // NumPy has no such type. With another name, a reader cannot take the bits for the values.
+  if (layout.is_narrow) values_field = "'bfloat16_values','<u2'";
+  std::string fields = fmt::format("('key','<u8'),({},({},)),", values_field, layout.dimension);
+  if (layout.dimension * layout.value_bytes < layout.state_offset) fields += "('padding','<u2'),";
   size_t described_bytes = layout.state_offset + layout.state_count * sizeof(float);
   if (layout.state_count > 0) fields += fmt::format("('state','<f4',({},)),", layout.state_count);
   if (layout.has_metadata) {
@@ -25,6 +29,36 @@ std::string describe_fields(const pb::TableSpec& spec) {
 }
 
 }  // namespace
+
+protocol::RowLayout make_part_layout(const pb::TableSpec& spec) {
+  protocol::RowLayout layout = protocol::make_row_layout(spec);
+  if (!layout.is_narrow) return layout;
+  const uint32_t saved_bytes = layout.row_bytes - layout.server_row_bytes;
+  layout.value_bytes = sizeof(uint16_t);
+  layout.state_offset -= saved_bytes;
+  layout.metadata_offset -= saved_bytes;
+  layout.row_bytes -= saved_bytes;
+  return layout;
+}
+
+base::Buffer widen_records(const pb::TableSpec& spec, base::Buffer records) {
+  const protocol::RowLayout layout = protocol::make_row_layout(spec);
+  return layout.is_narrow ? widen_packed_rows(layout, records.span()) : std::move(records);
+}
+
+void read_record_values(const protocol::RowLayout& part_layout, const std::byte* record,
+                        std::byte* values) {
+  const size_t dimension = part_layout.dimension;
+  record += kKeyBytes;
+  if (!part_layout.is_narrow) {
+    std::memcpy(values, record, dimension * part_layout.value_bytes);
+    return;
+  }
+  for (size_t column = 0; column < dimension; ++column) {
+    const uint32_t bits = uint32_t{load_unaligned<uint16_t>(record + 2 * column)} << 16;
+    std::memcpy(values + column * sizeof(bits), &bits, sizeof(bits));
+  }
+}
 
 std::string make_part_header(const pb::TableSpec& spec, uint64_t row_count) {
   const std::string dictionary = fmt::format("{{'descr':[{}],'fortran_order':False,'shape':({},)}}",

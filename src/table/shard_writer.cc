@@ -8,14 +8,24 @@
 namespace spotps::table {
 namespace {
 
+// Bits is that of a float32 or of a bfloat16.
+template <typename Bits>
 bool are_floats_finite(const std::byte* floats, size_t float_count) {
-  constexpr uint32_t kExponentMask = 0x7f800000;
-  bool is_finite = true;
+  constexpr Bits kExponentMask = 0x7f800000 >> (32 - 8 * sizeof(Bits));
+  // Unlike a bool, it lets the loop be vectorized.
+  Bits non_finite_flag = 0;
   for (size_t index = 0; index < float_count; ++index) {
-    const auto bits = load_unaligned<uint32_t>(floats + index * sizeof(float));
-    is_finite &= (bits & kExponentMask) != kExponentMask;
+    const auto bits = load_unaligned<Bits>(floats + index * sizeof(Bits));
+    non_finite_flag |= (bits & kExponentMask) == kExponentMask;
   }
-  return is_finite;
+  return non_finite_flag == 0;
+}
+
+bool is_row_finite(const protocol::RowLayout& layout, const std::byte* row) {
+  if (!layout.is_narrow)
+    return are_floats_finite<uint32_t>(row, layout.dimension + layout.state_count);
+  return are_floats_finite<uint16_t>(row, layout.dimension) &&
+         are_floats_finite<uint32_t>(row + layout.state_offset, layout.state_count);
 }
 
 }  // namespace
@@ -39,9 +49,10 @@ bool is_part_of_job(const std::string& file_name, uint64_t job_id) {
          file_name.find(fmt::format("-job{}-", job_id)) != std::string::npos;
 }
 
-std::span<std::byte> keep_exported_records(const pb::TableSpec& spec, std::span<std::byte> records,
+std::span<std::byte> keep_exported_records(const pb::TableSpec& spec,
+                                           const protocol::RowLayout& layout,
+                                           std::span<std::byte> records,
                                            std::vector<std::byte>* omitted_records) {
-  const protocol::RowLayout layout = protocol::make_row_layout(spec);
   if (!layout.has_metadata) return records;
   const size_t record_bytes = get_record_bytes(layout);
   size_t kept_bytes = 0;
@@ -70,7 +81,7 @@ class ShardWriter::PartWriter {
              protocol::ShardId shard)
       : directory_(directory),
         spec_(spec),
-        layout_(protocol::make_row_layout(spec)),
+        layout_(make_part_layout(spec)),
         record_bytes_(get_record_bytes(layout_)),
         block_row_count_(get_block_row_count(spec)) {
     part_.set_shard(shard);
@@ -117,9 +128,8 @@ class ShardWriter::PartWriter {
 
   Status check_finite(std::span<const std::byte> records) const {
     if (spec_.value_type() != pb::FLOAT32) return {};
-    const size_t float_count = layout_.dimension + layout_.state_count;
     for (size_t offset = 0; offset < records.size(); offset += record_bytes_) {
-      if (are_floats_finite(&records[offset + kKeyBytes], float_count)) continue;
+      if (is_row_finite(layout_, &records[offset + kKeyBytes])) continue;
       return make_error(kValueNotFinite,
                         "training diverged: key {} of table {} has a value or an optimizer state "
                         "that is not finite",
@@ -155,13 +165,15 @@ Status ShardWriter::append_records(uint32_t table_index, std::span<std::byte> re
                       tables_.size());
   }
   const pb::TableSpec& spec = tables_[static_cast<int>(table_index)];
-  const size_t record_bytes = get_record_bytes(protocol::make_row_layout(spec));
+  const protocol::RowLayout layout = make_part_layout(spec);
+  const size_t record_bytes = get_record_bytes(layout);
   if (records.size() % record_bytes != 0) {
     return make_error(ErrorCode::kDataLoss, "got {} bytes of table {}; expected a multiple of {}",
                       records.size(), spec.name(), record_bytes);
   }
   std::vector<std::byte> omitted_records;
-  records = keep_exported_records(spec, records, keeps_all_rows_ ? &omitted_records : nullptr);
+  records =
+      keep_exported_records(spec, layout, records, keeps_all_rows_ ? &omitted_records : nullptr);
   RETURN_IF_ERROR(append_to_part(table_index, records));
   return append_to_part(tables_.size() + table_index, omitted_records);
 }

@@ -10,7 +10,7 @@
 #include "object_store/directory.h"
 #include "protocol/export.pb.h"
 #include "protocol/identifiers.h"
-#include "protocol/table.pb.h"
+#include "protocol/row_layout.h"
 
 namespace spotps::table {
 
@@ -34,7 +34,9 @@ bool is_part_of_job(const std::string& file_name, uint64_t job_id);
 
 // Moves the packed records that are admitted and have not expired to the front, and returns them.
 // Appends the others to omitted_records, if given.
-std::span<std::byte> keep_exported_records(const pb::TableSpec& spec, std::span<std::byte> records,
+std::span<std::byte> keep_exported_records(const pb::TableSpec& spec,
+                                           const protocol::RowLayout& layout,
+                                           std::span<std::byte> records,
                                            std::vector<std::byte>* omitted_records = nullptr);
 
 // The limit on the keys of one LookupRequest.
@@ -52,7 +54,7 @@ class ShardWriter {
               std::string name_suffix = "", bool keeps_all_rows = false);
   ~ShardWriter();
 
-  // Appends packed records, without those that are not admitted or have expired; it overwrites
+  // Appends a part's records, without those that are not admitted or have expired; it overwrites
   // records. Returns kDataLoss for an unknown table_index or a partial record, and
   // kValueNotFinite, naming table and key, for a value that is not finite.
   Status append_records(uint32_t table_index, std::span<std::byte> records);

@@ -272,6 +272,9 @@ void SimulatedOperator::check_lookup(const std::string& address, const pb::Seale
 void SimulatedOperator::add_records(const pb::JobSpec& spec, uint32_t table,
                                     std::string_view records, Model& rows) {
   const size_t row_bytes = protocol::make_row_layout(spec.tables(table)).row_bytes;
+  const base::Buffer wide_records = table::widen_records(
+      spec.tables(table), base::Buffer::copy_from(std::as_bytes(std::span(records))));
+  records = wide_records.view();
   for (; !records.empty(); records.remove_prefix(sizeof(uint64_t) + row_bytes)) {
     uint64_t key = 0;
     std::memcpy(&key, records.data(), sizeof(key));

@@ -10,7 +10,7 @@ std::vector<RecordBlock> cut_record_blocks(const StoredModel& model, size_t max_
   std::vector<RecordBlock> blocks;
   for (int table_index = 0; table_index < model.get_metadata().tables_size(); ++table_index) {
     const pb::ModelTable& table = model.get_metadata().tables(table_index);
-    const size_t record_bytes = table::get_record_bytes(protocol::make_row_layout(table.spec()));
+    const size_t record_bytes = table::get_part_record_bytes(table.spec());
     size_t free_row_count = 0;
     for (int part_index = 0; part_index < table.parts_size(); ++part_index) {
       for (auto records = model.get_part(table_index, part_index).records; !records.empty();) {

@@ -182,8 +182,7 @@ Result<pb::ModelMetadata> read_model_metadata(const std::string& location) {
 }
 
 uint64_t get_part_file_size(const pb::TableSpec& spec, const pb::ModelPart& part) {
-  return table::kPartHeaderBytes +
-         part.row_count() * table::get_record_bytes(protocol::make_row_layout(spec));
+  return table::kPartHeaderBytes + part.row_count() * table::get_part_record_bytes(spec);
 }
 
 Result<StoredModel> StoredModel::open(const std::string& location,
@@ -253,7 +252,7 @@ Result<base::Buffer> read_part_block(object_store::Directory& directory, const p
   const std::string path = directory.locate_file(part.file());
   const uint64_t file_size = get_part_file_size(spec, part);
   const uint64_t block_bytes =
-      table::get_block_row_count(spec) * table::get_record_bytes(protocol::make_row_layout(spec));
+      table::get_block_row_count(spec) * table::get_part_record_bytes(spec);
   const uint64_t offset = table::kPartHeaderBytes + block_index * block_bytes;
   const size_t byte_count = std::min(block_bytes, file_size - offset);
   const size_t header_bytes = block_index == 0 ? table::kPartHeaderBytes : 0;

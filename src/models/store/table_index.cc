@@ -19,7 +19,7 @@ size_t get_slot_count(uint64_t row_count) { return row_count + row_count / 2 + 1
 }  // namespace
 
 TableIndex::TableIndex(const pb::TableSpec& spec, uint32_t shard_count)
-    : layout_(protocol::make_row_layout(spec)),
+    : layout_(table::make_part_layout(spec)),
       record_bytes_(table::get_record_bytes(layout_)),
       shards_(shard_count),
       shard_memory_(shard_count) {}
@@ -86,7 +86,7 @@ void TableIndex::insert_rows(const ShardIndex& shard, size_t row_count, uint32_t
 }
 
 void TableIndex::read_values(std::span<const uint64_t> keys, std::span<float> values) const {
-  SPOTPS_CHECK(layout_.value_bytes == sizeof(float));
+  SPOTPS_CHECK(layout_.value_bytes <= sizeof(float));
   SPOTPS_CHECK(values.size() == keys.size() * layout_.dimension);
   for (size_t offset = 0; offset < keys.size(); offset += kBlockKeyCount) {
     read_block(keys.subspan(offset, std::min(kBlockKeyCount, keys.size() - offset)),
@@ -128,10 +128,10 @@ void TableIndex::read_block(std::span<const uint64_t> keys, float* values) const
     const std::byte* record = records[index];
     if (record == nullptr) {
       std::fill_n(values, layout_.dimension, 0.0F);
-    } else if (layout_.dimension == 1) {
+    } else if (layout_.dimension == 1 && !layout_.is_narrow) {
       *values = table::load_unaligned<float>(record + table::kKeyBytes);
     } else {
-      std::memcpy(values, record + table::kKeyBytes, layout_.dimension * sizeof(float));
+      table::read_record_values(layout_, record, reinterpret_cast<std::byte*>(values));
     }
   }
 }

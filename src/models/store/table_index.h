@@ -59,7 +59,7 @@ class TableIndex {
   void find_block(std::span<const uint64_t> keys, const std::byte** records) const;
   void read_block(std::span<const uint64_t> keys, float* values) const;
 
-  protocol::RowLayout layout_;
+  protocol::RowLayout layout_;  // In a part.
   size_t record_bytes_;
   std::vector<ShardIndex> shards_;
   std::vector<ShardMemory> shard_memory_;

@@ -33,8 +33,13 @@ using RecordFilter = std::function<void(size_t table_index, Records& records)>;
 
 enum class LineContents { kKeyAndValues, kKey };
 
+// Returns the size of the result of read_record_values.
+size_t get_value_bytes(const pb::TableSpec& spec) {
+  return protocol::make_row_layout(spec).state_offset;
+}
+
 Records list_records(const pb::TableSpec& spec, const RecordBlock& block) {
-  const size_t record_bytes = table::get_record_bytes(protocol::make_row_layout(spec));
+  const size_t record_bytes = table::get_part_record_bytes(spec);
   Records records;
   records.reserve(block.row_count);
   for (const auto range : block.ranges) {
@@ -54,10 +59,13 @@ base::Buffer format_records(const pb::TableSpec& spec, const Records& records,
   const base::Buffer text(records.size() * max_line_bytes);
   char* const begin = reinterpret_cast<char*>(text.data());
   char* output = begin;
+  const protocol::RowLayout layout = table::make_part_layout(spec);
+  std::vector<std::byte> values(get_value_bytes(spec));
   for (const std::byte* record : records) {
     output = std::copy(spec.name().begin(), spec.name().end(), output);
     output = append_fields<uint64_t>(record, 1, output);
-    output = append_values(record + table::kKeyBytes, value_count, output);
+    table::read_record_values(layout, record, values.data());
+    output = append_values(values.data(), value_count, output);
     *output++ = '\n';
   }
   return text.slice(0, output - begin);
@@ -81,14 +89,17 @@ Status export_records(const StoredModel& model, LineContents contents,
 struct MatchingTable {
   TableIndex index;  // Without rows if the model has no such table.
   bool has_same_value_format = false;
+  protocol::RowLayout layout;
 };
 
 MatchingTable index_matching_table(const StoredModel& model, const pb::TableSpec& spec) {
   for (int table_index = 0; table_index < model.get_metadata().tables_size(); ++table_index) {
     const pb::TableSpec& candidate = model.get_metadata().tables(table_index).spec();
     if (candidate.name() != spec.name()) continue;
-    return {TableIndex(model, table_index), candidate.value_type() == spec.value_type() &&
-                                                candidate.dimension() == spec.dimension()};
+    return {
+        TableIndex(model, table_index),
+        candidate.value_type() == spec.value_type() && candidate.dimension() == spec.dimension(),
+        table::make_part_layout(candidate)};
   }
   return {TableIndex(spec, /*shard_count=*/1)};
 }
@@ -102,18 +113,23 @@ Status export_difference(const StoredModel& model, const StoredModel& other_mode
   }
   const auto remove_common_records = [&](size_t table_index, Records& records) {
     const MatchingTable& other_table = other_tables[table_index];
-    const protocol::RowLayout layout =
-        protocol::make_row_layout(model.get_metadata().tables(table_index).spec());
+    const pb::TableSpec& spec = model.get_metadata().tables(table_index).spec();
+    const protocol::RowLayout layout = table::make_part_layout(spec);
     std::vector<uint64_t> keys(records.size());
     std::ranges::transform(records, keys.begin(), table::load_unaligned<uint64_t>);
     Records other_records(records.size());
     other_table.index.find_records(keys, other_records);
-    const size_t compared_bytes = table::kKeyBytes + layout.dimension * layout.value_bytes;
+    std::vector<std::byte> values(get_value_bytes(spec));
+    std::vector<std::byte> other_values(values.size());
+    const auto have_same_values = [&](size_t index) {
+      table::read_record_values(layout, records[index], values.data());
+      table::read_record_values(other_table.layout, other_records[index], other_values.data());
+      return values == other_values;
+    };
     for (size_t index = 0; index < records.size(); ++index) {
       if (other_records[index] == nullptr) continue;
       if (contents == LineContents::kKey ||
-          (other_table.has_same_value_format &&
-           std::memcmp(records[index], other_records[index], compared_bytes) == 0)) {
+          (other_table.has_same_value_format && have_same_values(index))) {
         records[index] = nullptr;
       }
     }

@@ -16,7 +16,8 @@ Status insert_chunk(const pb::SnapshotReply& reply, const base::Buffer& payload,
   if (base::hash_bytes(payload.span()) != reply.payload_checksum()) {
     return {ErrorCode::kDataLoss, "a chunk fails its checksum"};
   }
-  RETURN_IF_ERROR(rows.insert_packed_rows(reply.table(), payload.span()));
+  RETURN_IF_ERROR(
+      rows.insert_packed_rows(reply.table(), payload.span(), table::RowFormat::kServer));
   if (reply.is_last_chunk() && !std::ranges::equal(rows.get_row_counts(), reply.row_counts())) {
     return {ErrorCode::kDataLoss, "the chunks do not add up to row_counts"};
   }

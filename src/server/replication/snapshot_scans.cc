@@ -32,7 +32,8 @@ void SnapshotScans::start_scan_if_due(const Replica& replica) {
   if (replica.get_applied_index() != position_.index || replica.is_recovering()) return;
   const auto entry = scans_.find(replica.get_shard());
   if (entry == scans_.end()) return;
-  entry->second = std::make_unique<ShardScan>(context_, replica.get_executor());
+  entry->second =
+      std::make_unique<ShardScan>(context_, replica.get_executor(), table::RowFormat::kServer);
 }
 
 bool SnapshotScans::is_active(protocol::LogPosition position) const {

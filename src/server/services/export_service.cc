@@ -123,7 +123,8 @@ Result<const Replica*> ExportService::find_replica(const pb::SealedShard& shard,
 Result<std::unique_ptr<ShardScan>> ExportService::open_scan(const pb::SealedShard& shard) {
   if (!shard.is_of_snapshot()) {
     ASSIGN_OR_RETURN(const Replica* const replica, find_replica(shard, /*requires_seal=*/true));
-    return std::make_unique<ShardScan>(context_, replica->get_executor());
+    return std::make_unique<ShardScan>(context_, replica->get_executor(),
+                                       table::RowFormat::kServer);
   }
   if (auto scan = snapshot_scans_.take_scan(shard.shard(), get_position(shard))) return scan;
   return make_error(ErrorCode::kUnavailable, "it has no scan of shard {} at log index {}",
@@ -301,7 +302,9 @@ Status ExportService::handle_lookup_request(const Request& request) {
     const pb::LookupRequest& header = request.message.lookup_request();
     std::vector<std::byte> records = rows.copy_packed_rows(header.table(), keys);
     if (!header.reads_initial_rows()) {
-      records.resize(table::keep_exported_records(table_spec, records).size());
+      records.resize(
+          table::keep_exported_records(table_spec, protocol::make_row_layout(table_spec), records)
+              .size());
     }
     loop_runner([this, request, values = gather_values(table_spec, keys, records)] {
       send_values(request, values);

@@ -50,8 +50,9 @@ SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotReques
   if (replica == nullptr || replica->is_recovering() || replica->get_applied_index() < min_index) {
     return nullptr;
   }
-  return &add_session(std::make_unique<ShardScan>(context_, replica->get_executor()),
-                      replica->get_applied_position());
+  return &add_session(
+      std::make_unique<ShardScan>(context_, replica->get_executor(), table::RowFormat::kServer),
+      replica->get_applied_position());
 }
 
 SnapshotService::Session* SnapshotService::open_job_snapshot_session(

@@ -215,8 +215,7 @@ class ShardExporter {
   }
 
   size_t get_table_record_bytes(uint32_t table) const {
-    return table::get_record_bytes(
-        protocol::make_row_layout(job_.spec().tables(static_cast<int>(table))));
+    return table::get_part_record_bytes(job_.spec().tables(static_cast<int>(table)));
   }
 
   bool is_complete(const pb::SnapshotReply& last_chunk,

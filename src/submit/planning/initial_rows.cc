@@ -10,6 +10,7 @@
 #include "models/store/stored_model.h"
 #include "models/training/wire_row_codec.h"
 #include "protocol/row_layout.h"
+#include "table/narrow_rows.h"
 #include "table/part_format.h"
 
 namespace spotps::submit {
@@ -111,13 +112,18 @@ Result<InitialRows> read_initial_rows(const std::string& location, const pb::Wor
   absl::flat_hash_map<uint64_t, uint32_t> key_indexes;
   for (uint32_t index = 0; index < keys.size(); ++index) key_indexes.emplace(keys[index], index);
   for (const uint64_t key : reset_keys) key_indexes.erase(key);
-  const size_t record_bytes = table::get_record_bytes(protocol::make_row_layout(spec));
+  const protocol::RowLayout layout = protocol::make_row_layout(spec);
+  const size_t record_bytes = table::get_record_bytes(layout);
   InitialRows rows;
   for (const pb::ModelPart& part : table.parts()) {
     ASSIGN_OR_RETURN(const models::MappedPart mapped,
                      models::map_part(*files.directory, spec, part));
-    for (size_t offset = 0; offset < mapped.records.size(); offset += record_bytes) {
-      const std::byte* const record = &mapped.records[offset];
+    const base::Buffer wide_records =
+        spec.bfloat16_storage() ? table::widen_packed_rows(layout, mapped.records) : base::Buffer();
+    const std::span<const std::byte> records =
+        spec.bfloat16_storage() ? wide_records.span() : mapped.records;
+    for (size_t offset = 0; offset < records.size(); offset += record_bytes) {
+      const std::byte* const record = &records[offset];
       const auto entry = key_indexes.find(table::load_unaligned<uint64_t>(record));
       if (entry == key_indexes.end()) continue;
       rows.key_indexes.push_back(entry->second);
