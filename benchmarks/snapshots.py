@@ -1,8 +1,8 @@
 """Times the snapshots, restore, warm start and export of a `dcn` job with --table-rows embeddings.
 
 It pads a small model with random keys, and keeps that in --directory. A job on synthetic rows then
-continues from it: without snapshots, with frequent ones, and from the last of those on a new cluster.
-The baseline is a parallel copy of the model's parts. Other arguments are passed to `train`.
+continues from it: without snapshots, with frequent ones, and from the last of those on a new
+cluster. The baseline is a parallel copy of the model's parts. Other arguments go to `train`.
 """
 
 import json
@@ -21,7 +21,7 @@ from benchmarks.common import SPOTPS_BINARY, make_parser, run_command
 from benchmarks.model_lifecycle import pad_model
 
 COPY_THREAD_COUNT = 24
-VALIDATION = "synthetic:rows=200000,first_row=1000000000"
+VALIDATION = "synthetic:rows=200000,held_out"
 
 
 def make_initial_model(directory: Path, row_count: int) -> Path:
@@ -56,7 +56,8 @@ def run_job(arguments: list[str], output: Path, copy_output: Path | None = None)
                           stderr=subprocess.PIPE, text=True) as process:
         for line in process.stderr or ():
             lines.append(line)
-            if match := re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            if match := re.search(r"VmHWM:\s+(\d+)", status):
                 peak_kib = int(match[1])
             if copy_output and (match := re.search(r"snapshot (\S+): .* MiB in ([\d.]+)s", line)):
                 snapshot_seconds.append(float(match[2]))
@@ -101,8 +102,7 @@ def main() -> None:
         report = run_job([*arguments, f"--snapshot-interval-seconds={options.interval_seconds}"],
                          directory / "frequent", directory / "restored")
         run_job(arguments, directory / "restored")
-    lost_seconds = ((report["training_seconds"] - report["warm_start_seconds"]) -
-                    (baseline["training_seconds"] - baseline["warm_start_seconds"]))
+    lost_seconds = report["training_seconds"] - baseline["training_seconds"]
     lost_seconds /= max(len(report["snapshot_seconds"]), 1)
     print(f"one snapshot costs {lost_seconds:.2f} s of training: {lost_seconds / 60:.2%} at an "
           f"interval of 60 s, and {lost_seconds / 600:.2%} at 600 s")
