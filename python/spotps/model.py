@@ -32,11 +32,13 @@ def view_records(part_file: NDArray[np.uint8]) -> NDArray[Any]:
 
 
 def read_values(records: NDArray[Any]) -> NDArray[Any]:
-    """Returns the values of a part's records. Those stored as bfloat16 become float32."""
-    if "bfloat16_values" not in (records.dtype.names or ()):
-        return records["values"]
-    values: NDArray[Any] = records["bfloat16_values"].astype(np.uint32) << 16
-    return values.view(np.float32)
+    """Returns the values of a part's records. Those stored with 16 bits become float32."""
+    values: NDArray[Any]
+    if "bfloat16_values" in (records.dtype.names or ()):
+        values = records["bfloat16_values"].astype(np.uint32) << 16
+        return values.view(np.float32)
+    values = records["values"]
+    return values.astype(np.float32) if values.dtype == np.float16 else values
 
 
 class ModelTable:

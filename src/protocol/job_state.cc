@@ -202,6 +202,8 @@ void JobState::record_snapshot_point() {
   *totals.mutable_validation() = get_validation_totals();
   *totals.mutable_loss_trend() = get_loss_trend();
   *totals.mutable_counters() = get_counters();
+  *totals.mutable_init_model() = fields_.init_model_totals();
+  *totals.mutable_progressive_quality() = fields_.progressive_quality();
 }
 
 int64_t JobState::get_window_number() const {
@@ -283,6 +285,8 @@ void JobState::restore_progress() {
   *fields_.mutable_validation_totals() = totals.validation();
   *fields_.mutable_loss_trend() = totals.loss_trend();
   *fields_.mutable_counters() = totals.counters();
+  *fields_.mutable_init_model_totals() = totals.init_model();
+  *fields_.mutable_progressive_quality() = totals.progressive_quality();
   fields_.set_committed_unit_count(count_restored_units(spec));
   visit_restored_units(spec, get_first_clock(spec), [this](UnitId unit) { mark_committed(unit); });
 }

@@ -13,7 +13,8 @@ std::string describe_fields(const pb::TableSpec& spec) {
   const protocol::RowLayout layout = make_part_layout(spec);
   const char* values_field = spec.value_type() == pb::INT64 ? "'values','<i8'" : "'values','<f4'";
   // NumPy has no such type. With another name, a reader cannot take the bits for the values.
-  if (layout.is_narrow) values_field = "'bfloat16_values','<u2'";
+  if (spec.bfloat16_storage()) values_field = "'bfloat16_values','<u2'";
+  if (spec.float16_storage()) values_field = "'values','<f2'";
   std::string fields = fmt::format("('key','<u8'),({},({},)),", values_field, layout.dimension);
   if (layout.dimension * layout.value_bytes < layout.state_offset) fields += "('padding','<u2'),";
   size_t described_bytes = layout.state_offset + layout.state_count * sizeof(float);
@@ -54,10 +55,10 @@ void read_record_values(const protocol::RowLayout& part_layout, const std::byte*
     std::memcpy(values, record, dimension * part_layout.value_bytes);
     return;
   }
-  for (size_t column = 0; column < dimension; ++column) {
-    const uint32_t bits = uint32_t{load_unaligned<uint16_t>(record + 2 * column)} << 16;
-    std::memcpy(values + column * sizeof(bits), &bits, sizeof(bits));
-  }
+  protocol::RowLayout value_layout = part_layout;  // Of a row that has only the values.
+  value_layout.row_bytes = value_layout.state_offset = dimension * sizeof(float);
+  value_layout.server_row_bytes = part_layout.state_offset;
+  widen_row(value_layout, record, values);
 }
 
 std::string make_part_header(const pb::TableSpec& spec, uint64_t row_count) {

@@ -19,7 +19,7 @@ inline size_t get_record_bytes(const protocol::RowLayout& layout) {
   return kKeyBytes + layout.row_bytes;
 }
 
-// Returns where the fields of a row are in a part. If is_narrow, its values are bfloat16.
+// Returns where the fields of a row are in a part. If is_narrow, its values have 16 bits.
 protocol::RowLayout make_part_layout(const pb::TableSpec& spec);
 
 inline size_t get_part_record_bytes(const pb::TableSpec& spec) {

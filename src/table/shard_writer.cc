@@ -8,24 +8,27 @@
 namespace spotps::table {
 namespace {
 
-// Bits is that of a float32 or of a bfloat16.
+constexpr uint32_t kFloat32ExponentMask = 0x7f800000;
+constexpr uint16_t kBfloat16ExponentMask = 0x7f80;
+constexpr uint16_t kFloat16ExponentMask = 0x7c00;
+
 template <typename Bits>
-bool are_floats_finite(const std::byte* floats, size_t float_count) {
-  constexpr Bits kExponentMask = 0x7f800000 >> (32 - 8 * sizeof(Bits));
+bool are_floats_finite(const std::byte* floats, size_t float_count, Bits exponent_mask) {
   // Unlike a bool, it lets the loop be vectorized.
   Bits non_finite_flag = 0;
   for (size_t index = 0; index < float_count; ++index) {
     const auto bits = load_unaligned<Bits>(floats + index * sizeof(Bits));
-    non_finite_flag |= (bits & kExponentMask) == kExponentMask;
+    non_finite_flag |= (bits & exponent_mask) == exponent_mask;
   }
   return non_finite_flag == 0;
 }
 
 bool is_row_finite(const protocol::RowLayout& layout, const std::byte* row) {
   if (!layout.is_narrow)
-    return are_floats_finite<uint32_t>(row, layout.dimension + layout.state_count);
-  return are_floats_finite<uint16_t>(row, layout.dimension) &&
-         are_floats_finite<uint32_t>(row + layout.state_offset, layout.state_count);
+    return are_floats_finite(row, layout.dimension + layout.state_count, kFloat32ExponentMask);
+  return are_floats_finite(row, layout.dimension,
+                           layout.is_float16 ? kFloat16ExponentMask : kBfloat16ExponentMask) &&
+         are_floats_finite(row + layout.state_offset, layout.state_count, kFloat32ExponentMask);
 }
 
 }  // namespace

@@ -3,6 +3,15 @@
 #include <utility>
 
 namespace spotps::coordinator {
+namespace {
+
+// A restored job may run in the same term as the job whose attempts its history starts with.
+uint64_t get_attempt_nonce(const protocol::JobState& state) {
+  const pb::JobSpec& spec = state.get_spec();
+  return state.get_term().nonce() ^ (spec.has_restore() ? spec.job_id() : 0);
+}
+
+}  // namespace
 
 LeaseTable::LeaseTable(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
                        const protocol::JobState& state)
@@ -11,7 +20,7 @@ LeaseTable::LeaseTable(SchedulerContext& context, const JobProgress& progress, W
       fleet_(fleet),
       partition_owners_(state.get_spec().partition_count(), kNoWorker),
       next_attempt_id_(
-          protocol::make_first_attempt_id(state.get_term().term(), state.get_term().nonce())) {
+          protocol::make_first_attempt_id(state.get_term().term(), get_attempt_nonce(state))) {
   for (const auto& [end, entry] : progress_.get_uncommitted_units()) {
     open_units_.insert_units(entry.units, kNoWorker, {});
   }

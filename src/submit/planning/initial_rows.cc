@@ -119,9 +119,9 @@ Result<InitialRows> read_initial_rows(const std::string& location, const pb::Wor
     ASSIGN_OR_RETURN(const models::MappedPart mapped,
                      models::map_part(*files.directory, spec, part));
     const base::Buffer wide_records =
-        spec.bfloat16_storage() ? table::widen_packed_rows(layout, mapped.records) : base::Buffer();
+        layout.is_narrow ? table::widen_packed_rows(layout, mapped.records) : base::Buffer();
     const std::span<const std::byte> records =
-        spec.bfloat16_storage() ? wide_records.span() : mapped.records;
+        layout.is_narrow ? wide_records.span() : mapped.records;
     for (size_t offset = 0; offset < records.size(); offset += record_bytes) {
       const std::byte* const record = &records[offset];
       const auto entry = key_indexes.find(table::load_unaligned<uint64_t>(record));
