@@ -113,6 +113,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The cluster outlives its jobs, and a job that cannot go on pauses](job-life-cycle.md)
 - [Unattended nights](unattended-nights.md)
 - [The submitter exports the model and loads a warm start](submitter-exports-and-loads.md)
+- [Snapshots of a running job](job-snapshots.md)
 - [Models in the bucket](models-in-the-bucket.md)
 - [Converting the unfinished jobs of releases 0.1.0 and 0.2.0](converting-unfinished-jobs.md)
 - [Leaving nothing running after `train`](local-launcher.md)

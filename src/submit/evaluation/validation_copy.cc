@@ -42,7 +42,7 @@ std::string get_file_name(const pb::JobSpec& spec, uint64_t rows_hash) {
 }
 
 std::string get_source_copy_name(const pb::JobSpec& spec, int file_index) {
-  return fmt::format("validation-{}-file-{}", spec.job_id(), file_index);
+  return fmt::format("validation-{}-file-{}", protocol::get_original_job_id(spec), file_index);
 }
 
 std::string get_copy_directory(const RunOptions& options) {

@@ -73,7 +73,8 @@ def test_warm_started_model_has_the_same_quality(start_train, tmp_path, model_ar
     wait_for_snapshots(train)
     destroy_disks(train)
     snapshot = list_snapshots(train.output_directory)[-1]
-    assert len(run_spotps("predict", "--model", snapshot, "--data", paths[2]).stdout.split()) == 5000
+    predictions = run_spotps("predict", "--model", snapshot, "--data", paths[2]).stdout.split()
+    assert len(predictions) == 5000
     FinishedJob(tmp_path / "continued", *model_arguments, "--data", paths[0], "--init-model",
                 snapshot)
 
