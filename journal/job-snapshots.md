@@ -59,3 +59,7 @@ The export now runs at the rate of the copy. The two exports of 8 s came soon af
 
 The warm start writes two replicas, and reaches 64 to 76% of the rate of two copies, or 32 to 38% of one. Load units still travel and are logged as
 float32, 7.6 GB in all, which the disk needs about that long for. An assignment of narrow rows would remove 42% of those bytes.
+
+One run with 10 million rows and `--rows 200000`, on three shared cores, restored 225 of 250 units in a job of 6.3 s, with a log-loss of 0.48773 against
+0.48771 without an interruption. The submitter had 127 MiB, and 391 MiB with the verification, whose 32 threads each hold a block.
+`predict` gave the same output on that model of 429 MiB under an `RLIMIT_DATA` of 300 MB, from its copy in `$TMPDIR`. Its index still takes 6 bytes of memory for each row.
