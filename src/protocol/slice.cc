@@ -4,6 +4,7 @@
 #include <array>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 #include "base/hash.h"
 #include "base/vectorize.h"
@@ -183,25 +184,40 @@ void for_each_block(const base::Buffer& slice, Visit visit) {
   }
 }
 
-using BlockList = absl::InlinedVector<Block, 4>;
+// One shard's pulled blocks; see AbridgedPayload. A push in the order of its pull takes constant
+// time for each block.
+class KeySources {
+ public:
+  void add_block(const Block& block) { blocks_.push_back(block); }
 
-// See AbridgedPayload.
-BlockList::const_iterator find_key_source(const BlockList& pulled, const BlockHeader& header) {
-  return std::ranges::find_if(pulled, [&](const Block& block) {
-    return block.table == header.table && block.key_count == header.key_count &&
-           block.extra_bit_count == header.extra_bit_count;
-  });
-}
+  // Returns nullptr if no block is left for header.
+  Block* find_source(const BlockHeader& header) {
+    while (first_index_ < blocks_.size() && blocks_[first_index_].keys == nullptr) ++first_index_;
+    for (Block& block : std::span(blocks_).subspan(first_index_)) {
+      if (block.keys != nullptr && block.table == header.table &&
+          block.key_count == header.key_count && block.extra_bit_count == header.extra_bit_count) {
+        return &block;
+      }
+    }
+    return nullptr;
+  }
+
+  static const std::byte* take_keys(Block& source) { return std::exchange(source.keys, nullptr); }
+
+ private:
+  absl::InlinedVector<Block, 4> blocks_;
+  size_t first_index_ = 0;  // The earlier blocks are taken.
+};
 
 // Reads an AbridgedPayload, and lists the byte ranges of its whole slices.
 struct KeyRestorer {
   Status restore_slice(std::span<const Slice> pulled_slices) {
     ASSIGN_OR_RETURN(const std::byte* const header_bytes, take_bytes(sizeof(SliceHeader)));
     const auto header = load_value<SliceHeader>(header_bytes);
-    BlockList pulled;
+    KeySources pulled;
     for (auto slice = std::ranges::lower_bound(pulled_slices, header.shard, {}, &Slice::shard);
          slice != pulled_slices.end() && slice->shard == header.shard; ++slice) {
-      pulled.insert(pulled.end(), slice->blocks.begin(), slice->blocks.end());
+      for (const Block& block : slice->blocks) pulled.add_block(block);
     }
     for (size_t size = sizeof(SliceHeader); size < header.size;) {
       ASSIGN_OR_RETURN(const BlockHeader block, decode_block_header(input));
@@ -211,17 +227,16 @@ struct KeyRestorer {
     return {};
   }
 
-  Status restore_block(const BlockHeader& header, BlockList& pulled) {
+  Status restore_block(const BlockHeader& header, KeySources& pulled) {
     const bool is_keyless = !keyless_blocks.empty() && keyless_blocks.front() == block_count;
     RETURN_IF_ERROR(take_bytes(sizeof(header) + (is_keyless ? 0 : get_key_bytes(header))).status());
     if (is_keyless) {
-      const auto source = find_key_source(pulled, header);
-      if (source == pulled.end()) {
+      Block* const source = pulled.find_source(header);
+      if (source == nullptr) {
         return make_error(ErrorCode::kDataLoss, "no pulled block has the {} keys of block {}",
                           header.key_count, block_count);
       }
-      parts.emplace_back(source->keys, get_key_bytes(header));
-      pulled.erase(source);
+      parts.emplace_back(KeySources::take_keys(*source), get_key_bytes(header));
       keyless_blocks = keyless_blocks.subspan(1);
     }
     ++block_count;
@@ -400,17 +415,17 @@ absl::InlinedVector<BlockHeader, 4> list_block_headers(const base::Buffer& slice
 
 void AbridgedPayload::append_slice(const base::Buffer& slice,
                                    std::span<const base::Buffer> pulled_slices) {
-  BlockList pulled;
+  KeySources pulled;
   for (const base::Buffer& pulled_slice : pulled_slices) {
-    for_each_block(pulled_slice, [&](const Block& block, size_t) { pulled.push_back(block); });
+    for_each_block(pulled_slice, [&](const Block& block, size_t) { pulled.add_block(block); });
   }
   size_t part_offset = 0;
   for_each_block(slice, [&](const Block& block, size_t offset) {
     const uint32_t index = block_count++;
-    const auto source = find_key_source(pulled, block);
-    if (source == pulled.end() || std::memcmp(block.keys, source->keys, get_key_bytes(block)) != 0)
+    Block* const source = pulled.find_source(block);
+    if (source == nullptr || std::memcmp(block.keys, source->keys, get_key_bytes(block)) != 0)
       return;
-    pulled.erase(source);
+    KeySources::take_keys(*source);
     keyless_blocks.push_back(index);
     parts.push_back(slice.slice(part_offset, offset + sizeof(BlockHeader) - part_offset));
     part_offset = offset + sizeof(BlockHeader) + get_key_bytes(block);
