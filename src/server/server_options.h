@@ -68,12 +68,6 @@ struct ServerOptions {
   // starts only if wal_backlog_bytes are waiting.
   uint32_t wal_stream_count = 3;
   uint64_t wal_backlog_bytes = uint64_t{2} << 20;
-  // A write costs as much CPU time as wal_group_bytes. A smaller one waits until it has the stages
-  // of this fraction of the attempts that have pulled, or until max_wal_group_interval after the
-  // previous write's start.
-  double wal_group_fraction = 0.125;
-  uint64_t wal_group_bytes = uint64_t{128} << 10;
-  base::Duration max_wal_group_interval = std::chrono::milliseconds(10);
   // No write is admitted into this much of the free disk space.
   uint64_t disk_margin_bytes = uint64_t{1} << 20;
   // The server reports overload while unapplied slices exceed this size.

@@ -140,7 +140,6 @@ void StageService::admit_stages() {
 void StageService::write_stage(StageKey key, const ValidStage& valid) {
   const RetainedLog& log = replicas_.get_log();
   const protocol::LogPosition position = log.get_entry(log.get_last_index()).position;
-  wal_.set_expected_entry_count(retained_pulls_.get_attempt_count());
   const auto is_short_lived = [this](const protocol::Slice& slice) {
     const Replica* const replica = replicas_.find_replica(slice.shard);
     return replica == nullptr || !replica->is_stalled();

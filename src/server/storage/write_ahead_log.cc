@@ -95,26 +95,8 @@ void WriteAheadLog::start_writes() {
     const bool has_backlog = waiting_bytes_ >= context_.get_options().wal_backlog_bytes;
     if (idle_stream == streams.end()) return;
     if (!has_backlog && std::ranges::any_of(streams, is_writing)) return;
-    if (postpone_write()) return;
-    next_group_time_ = context_.now() + context_.get_options().max_wal_group_interval;
     start_write(*idle_stream);
   }
-}
-
-bool WriteAheadLog::postpone_write() {
-  const ServerOptions& options = context_.get_options();
-  const base::TimePoint now = context_.now();
-  if (now >= next_group_time_ || waiting_bytes_ >= options.wal_group_bytes ||
-      queue_.size() + 1 > options.wal_group_fraction * (queue_.size() + expected_entry_count_)) {
-    return false;
-  }
-  if (!std::exchange(is_group_timer_set_, true)) {
-    context_.post_after(next_group_time_ - now, [this] {
-      is_group_timer_set_ = false;
-      start_writes();
-    });
-  }
-  return true;
 }
 
 // Without an entry to write, it writes a marker.

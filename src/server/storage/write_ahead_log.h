@@ -30,9 +30,6 @@ class WriteAheadLog {
   // Long-lived entries have a stream of their own, so that they retain no others.
   void append_entry(WalEntry entry, AppendCallback on_finished, bool is_long_lived = false);
 
-  // Sets how many further entries are expected soon, for which a small write may wait.
-  void set_expected_entry_count(size_t entry_count) { expected_entry_count_ = entry_count; }
-
   // Recycles every closed segment that is not in required_segments. Call it periodically.
   void release_segments(const SegmentSet& required_segments);
 
@@ -73,8 +70,6 @@ class WriteAheadLog {
 
   void start_recycling();
   void start_writes();
-  // Returns whether queue_ waits for more entries. If so, a timer calls start_writes.
-  bool postpone_write();
   void start_write(Stream& stream);
   Status write_group(Stream& stream, Group& group);
   void finish_write(Stream& stream, Group& group);
@@ -85,11 +80,8 @@ class WriteAheadLog {
   WalReplay replay_{context_, directory_};
   std::deque<QueuedEntry> queue_;
   std::deque<QueuedEntry> long_lived_queue_;
-  uint64_t waiting_bytes_ = 0;  // In queue_.
-  uint64_t queued_bytes_ = 0;   // In either queue or in a write.
-  size_t expected_entry_count_ = 0;
-  base::TimePoint next_group_time_;
-  bool is_group_timer_set_ = false;
+  uint64_t waiting_bytes_ = 0;   // In queue_.
+  uint64_t queued_bytes_ = 0;    // In either queue or in a write.
   std::vector<Stream> streams_;  // The last is for long_lived_queue_.
   // Set until the directory is open.
   std::optional<base::TimePoint> open_start_time_ = context_.now();

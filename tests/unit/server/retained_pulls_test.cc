@@ -92,25 +92,6 @@ TEST_F(RetainedPullsTest, RepeatsDuringAndAfterTheWriteAreNotWrittenAgain) {
   EXPECT_EQ(wal.read_segment(1)->size(), 1);
 }
 
-TEST_F(RetainedPullsTest, SmallStagesShareAWriteOnlyWhileManyAttemptsHavePulled) {
-  options_.max_pull_group_interval = {};
-  start_server();
-  const auto is_written_at_once = [&] {
-    return find_stage_outcome(send_stage(make_attempt(), 7)) == pb::StageReply::DURABLE;
-  };
-  EXPECT_TRUE(is_written_at_once());
-  EXPECT_TRUE(is_written_at_once());
-  for (int count = 0; count < 16; ++count) ASSERT_TRUE(pull_key(make_attempt(), kKey));
-  const uint64_t first_id = send_stage(make_attempt(), 7);
-  EXPECT_FALSE(replies_.contains(first_id));
-  EXPECT_TRUE(is_written_at_once());
-  EXPECT_EQ(find_stage_outcome(first_id), pb::StageReply::DURABLE);
-  const uint64_t last_id = send_stage(make_attempt(), 7);
-  EXPECT_FALSE(replies_.contains(last_id));
-  run_for(options_.max_wal_group_interval);
-  EXPECT_EQ(find_stage_outcome(last_id), pb::StageReply::DURABLE);
-}
-
 TEST_F(RetainedPullsTest, RetainsUpToTheLimitAndDropsDecidedAttempts) {
   options_.retained_pull_bytes = 200;
   start_server();
