@@ -60,15 +60,26 @@ an example. Three servers take 1.3 to 1.4 us. Lookups are about half of the tabl
 
 ## Fan-out
 
-Server CPU time for each example should grow by at most 30% from 24 to 96 servers. **That is missed.** Before the last two changes, `--parts replay --rows 4e7 --workers 48`
-took 2.26, 2.29 and 2.21 us with 24 servers, and 3.62, 3.78 and 3.09 with 96, idle.
+Server CPU time for each example should grow by at most 30% from 24 to 96 servers. **That is missed: it grows by about 35%.**
+Three runs of `--parts replay --rows 4e7 --workers 48` each, idle, at 6M to 9M examples/s:
+
+| Server us for each example | 24 servers | 96 servers |
+|---|---|---|
+| Before F16C and the prefetches into L2, on a host with more CPU steal | 2.26, 2.29, 2.21 | 3.62, 3.78, 3.09 |
+| **After** | | 2.65, 2.65, 2.73 |
+| With waiting writes, which stages of 24 servers are too large for | 1.80, 2.08, 1.97 | 2.72, 2.78, 2.66 |
+
+With 24 servers, which wrote 1.5 GB/s to one disk, commits stopped for up to 0.6 s; we did not find the cause.
 
 - An idle server takes 7 ms of each second. At 20 pushes a second, which is what four cores of real workers reach, that looks like 0.35 ms for each push.
   So the part `replay` of the benchmark has workers that only pull and push recorded keys.
 - At 1,100 small pushes a second, a push costs each server about 0.2 ms besides its keys, loaded. The profile is flat: 45 us for the log's two system calls, 40 for
   sockets, 25 for the heap, and about 20 each for TLS records and for context switches.
-- A write of the log below 128 KiB now waits up to 10 ms for others, if at least 16 attempts have pulled. With three servers that get 600 stages of 40 KB a second, as
-  each of 96 would, a push took 1.65 and 1.89 ms instead of 2.01 and 2.04, loaded. Stages of 24 servers are too large to wait.
+- **Waiting writes lost** (`88fafbd8`). A write of the log below 128 KiB waited up to 10 ms for others. With three loaded servers that got 600 stages of 40 KB a second,
+  a push took 1.65 and 1.89 ms instead of 2.01 and 2.04. But the table shows no gain, perhaps because a shared disk already groups the writes. Separate machines are untested.
+
+The whole model on 24 servers takes [3.6 us](../docs/benchmarks.md#a-deep-jobs-servers), because its real workers push only 20 times a second on one machine. That includes about 0.4 us
+of idle servers, the shorter rounds of the job's start, and cold caches. Only a fleet can show the total at 500 pushes a second.
 
 ## Against ps-lite
 
@@ -84,4 +95,5 @@ A third of the pushed keys are new, and more in the runs of 640 units.
 | The same from Python | 5.9, 5.1, 5.8 | 0.91 |
 
 **The goal of parity is missed.** Every key is inserted and updated twice, and the exact format writes 144 bytes for it to the disk.
-Nothing here changes dimension 1, which [stays slower](pull-push.md) than in 0.2.0.
+On 16 idle cores, `--wire int4 --narrow-rows --units 2880` gives 36.0, 34.6 and 34.6M keys/s, where the exact format with 1,440 units gave 13.2 to 16.2M on another
+host; ps-lite ran on neither. Nothing here changes dimension 1, which [stays slower](pull-push.md) than in 0.2.0.
