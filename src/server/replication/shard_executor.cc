@@ -17,7 +17,7 @@ ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner 
                              TaskRunner step_runner)
     : rows_(std::move(rows)),
       compute_runner_(std::move(compute_runner)),
-      step_runner_(step_runner ? std::move(step_runner) : compute_runner_),
+      step_runner_(step_runner ? std::move(step_runner) : TaskRunner(compute_runner_)),
       sweep_(*rows_, &deferred_operations_),
       sizes_(measure_sizes()) {}
 
