@@ -38,7 +38,8 @@ struct SchedulerContext {
       : options(options),
         started_at(now),
         now(now),
-        timing(options, progress.is_loading() ? base::Duration{0} : progress.get_emulated_time()),
+        timing(options, progress.is_loading() ? base::Duration{0} : progress.get_emulated_time(),
+               /*prefetches_pulls=*/progress.get_spec().max_pipeline_depth() > 0),
         backup_budget(options.backup_fraction, now),
         failure_policy(progress.get_numbering(), options.outage_timeout, now),
         servers_verified_at(now) {

@@ -70,8 +70,9 @@ base::Duration RecentDurations::get_spread() const {
                   std::max(kMaxOutlierRatio * mean_ - mean_, rpc::kReassignmentDeadline * 3 / 4));
 }
 
-TimingModel::TimingModel(const SchedulerOptions& options, base::Duration emulated_time)
-    : options_(options), sample_span_(kMinSampleSpan) {
+TimingModel::TimingModel(const SchedulerOptions& options, base::Duration emulated_time,
+                         bool prefetches_pulls)
+    : options_(options), sample_span_(kMinSampleSpan), prefetches_pulls_(prefetches_pulls) {
   reset_attempt_times(emulated_time);
 }
 
@@ -297,7 +298,12 @@ std::optional<base::Duration> TimingModel::get_time_to_next_grant(const WorkerSt
     return std::nullopt;
   }
   if (attempt.phase != pb::ATTEMPT_COMPUTING) remaining_time += get_typical_server_wait();
-  return std::max(kZero, remaining_time - options_.grant_lead_time);
+  // A pulled run ages while it waits for the cores. One tick covers this grant's delay, and one the
+  // coding of the rows.
+  const base::Duration lead_time = prefetches_pulls_
+                                       ? pull_times_.get_mean() + 2 * options_.tick_interval
+                                       : options_.grant_lead_time;
+  return std::max(kZero, remaining_time - lead_time);
 }
 
 bool TimingModel::are_servers_queueing() const {

@@ -46,7 +46,8 @@ struct Prediction {
 class TimingModel {
  public:
   // emulated_time is the idle time that the job adds to each unit, possibly zero.
-  TimingModel(const SchedulerOptions& options, base::Duration emulated_time);
+  // With prefetches_pulls, a worker pulls for its next attempt while it computes the current one.
+  TimingModel(const SchedulerOptions& options, base::Duration emulated_time, bool prefetches_pulls);
 
   // Discards all samples but those of reads.
   void reset_attempt_times(base::Duration emulated_time);
@@ -115,6 +116,7 @@ class TimingModel {
   SchedulerOptions options_;
   uint64_t sample_span_;
   double mean_speed_ = 0;  // In units per second.
+  const bool prefetches_pulls_;
   double mean_run_length_ = 1;
   // Of the recent computations, those that were overdue although their worker was not slow.
   double overdue_fraction_ = 0;
