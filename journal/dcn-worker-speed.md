@@ -85,6 +85,18 @@ GCC had reduced and peeled the encoding's loops with scalar code. Explicit vecto
 In that job an attempt spent 1 ms on sorting its keys, 8 on the pull, 82 computing or waiting for the cores, and 26 on the push and commit.
 The rate is the rows in flight over that sum. Coding the rows was the largest serial part, about 0.5% of the CPU time, and now uses all cores; its gain was not timed by itself.
 
+A worker's next run was granted 80 ms before its current one ended, so after a short pull it aged in a queue, and after a long one the cores would idle.
+The lead is now the mean pull plus two ticks. A job of 120M rows gives each of 8 four-thread workers 15,000 rows in flight, as 3 billion rows do with 200.
+It ran on the 32 Zen 3 CPUs with its servers, and was measured for 15 s after its ramp, in three alternating rounds. Runs had 7,200 rows.
+
+| Lead | Thousand examples/s | Pull to commit, ms: p50 | p99 | Workers' us per example |
+|---|---|---|---|---|
+| 80 ms | 372, 378, 399 | 264, 265, 247 | 445, 456, 427 | 61, 62, 60 |
+| **The pull's time** | 369, 413, 417 | 246, 218, 216 | 437, 377, 386 | 63, 58, 58 |
+
+That is 69% to 71% of the rate of `dcn_speed` on all 32 CPUs in the same rounds; the workers kept 23 to 24 busy, and the servers 2. **75% is not reached.**
+An attempt still takes 180 ms from its pull's end to its push, for about 100 ms of computation. On a loaded machine the two leads could not be told apart, and slow pulls were not measured.
+
 ## Peers
 
 TensorFlow's best batches were 4,096 and 8,192 rows, of 2,048 to 16,384; PyTorch's were 1,024 and 2,048, of 512 to 2,048. [benchmarks.md](../docs/benchmarks.md#the-deep-model) has the results.
@@ -93,7 +105,7 @@ They depend on the job's size, since a small job needs short runs for its qualit
 ## Start and end
 
 A job on 10,000 rows took 0.3 s to plan, 0.4 s to start its cluster, 3.3 s to train and 0.1 s to export; on 20M rows, all but the training took 1.7 s.
-Most of that is `--validation`, which the submitter scores in float32 at about 25 us of CPU time for each row. Millions of rows should be scored by the workers.
+Most of that is `--validation`, which the submitter scores in float32 at 20 to 25 us of CPU time for each row. Millions of rows should be scored by the workers.
 
 ## Not built
 
