@@ -125,7 +125,7 @@ class SnapshotWriter {
     ASSIGN_OR_RETURN(std::vector<SnapshotEntry> entries, store_.list_snapshots());
     const uint64_t sequence_number = entries.empty() ? 0 : entries.front().sequence_number;
     // Of the snapshots of earlier jobs, those after the restored one are corrupt or abandoned.
-    std::ranges::stable_partition(entries, [&](const SnapshotEntry& entry) {
+    std::stable_partition(entries.begin(), entries.end(), [&](const SnapshotEntry& entry) {
       return entry.job_id == spec_.job_id() || spec_.restore().location().ends_with(entry.name);
     });
     size_t kept_count = 0;
