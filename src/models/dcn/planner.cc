@@ -22,9 +22,11 @@ constexpr const char* kDefaultHiddenUnits = "512,256,128";
 constexpr uint32_t kMaxModuloFieldCount = 65;
 constexpr uint32_t kMaxDenseBlockSide = 64;
 
+// See journal/deep-update-rule.md.
 constexpr float kEmbeddingLearningRate = 0.25F;
 constexpr float kEmbeddingStddev = 0.1F;
 constexpr float kInitialAccumulator = 0.03F;
+constexpr float kDenseLearningRate = 0.7F;
 constexpr float kDenseWeightDecay = 1;
 
 Result<pb::DcnSettings> parse_shape(const ShapeOptions& options, const pb::DcnSettings* initial) {
@@ -112,15 +114,6 @@ void choose_dense_layout(pb::DcnSettings& settings) {
   settings.set_dense_row_size(best.second);
 }
 
-// Muon's steps have one length however noisy the gradient is, so fewer rows need a lower rate.
-// Below half of the full one, a small network does not find interactions that have no linear part.
-float choose_dense_learning_rate(double row_count) {
-  constexpr double kMaxDenseLearningRate = 0.7;
-  constexpr double kFullRateRowCount = 1e6;
-  return static_cast<float>(kMaxDenseLearningRate *
-                            std::clamp(std::cbrt(row_count / kFullRateRowCount), 0.5, 1.0));
-}
-
 pb::TableSpec make_table(const char* name, uint32_t dimension, pb::OptimizerKind optimizer) {
   pb::TableSpec table;
   table.set_name(name);
@@ -182,8 +175,7 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
 
   pb::TableSpec dense = make_table("dense", settings.dense_row_size(), pb::OPTIMIZER_MUON);
   pb::ColumnGroup& blocks = *dense.mutable_column_groups(0);
-  blocks.set_learning_rate(options.dense_learning_rate.value_or(
-      choose_dense_learning_rate(manifest.estimated_row_count() + options.initial_example_count)));
+  blocks.set_learning_rate(options.dense_learning_rate.value_or(kDenseLearningRate));
   blocks.set_weight_decay(kDenseWeightDecay);
   blocks.set_initial_accumulator(1);  // Unused, but a table with state must have one.
   return {embeddings, dense};

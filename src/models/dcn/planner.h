@@ -27,7 +27,6 @@ struct OptimizerOptions {
   std::optional<float> damping;
   uint32_t admission_count = 0;
   uint32_t expiry_run_count = 0;
-  uint64_t initial_example_count = 0;  // Of a warm start's model.
 };
 
 // Returns kModelTable and kDenseTable.

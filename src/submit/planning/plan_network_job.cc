@@ -74,12 +74,8 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
                                .compute_score(workload.training().label_mean())));
   }
   const models::dcn::OptimizerOptions optimizers = {
-      options.learning_rate,
-      options.dense_learning_rate,
-      options.damping,
-      options.admission_count.value_or(0),
-      options.expiry_run_count.value_or(0),
-      options.initial_model ? options.initial_model->example_count : 0};
+      options.learning_rate, options.dense_learning_rate, options.damping,
+      options.admission_count.value_or(0), options.expiry_run_count.value_or(0)};
   for (pb::TableSpec& table : models::dcn::plan_tables(optimizers, network, workload.manifest())) {
     RETURN_IF_ERROR(protocol::validate_table_spec(table));
     *spec.add_tables() = std::move(table);
