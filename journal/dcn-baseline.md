@@ -75,7 +75,7 @@ On linear labels `dcn` stays above `lr`: by 3% at 10,000 rows, 1.2% at 100,000, 
 ## Against the reference
 
 `benchmarks/quality/deep/compare --workers 4`: 2M rows, 250 rounds, under revocations, one run of seed 1. `higher-order` is the input of the tuning above.
-**Cold starts [miss the target](bugs/dcn-misses-its-quality-target.md)** of 0.2% and 90% of the gain over `fm`.
+**Cold starts [missed the target](bugs/dcn-misses-its-quality-target.md)** of 0.2% and 90% of the gain over `fm`.
 
 | Case | Cold: excess | Gain kept | Warm: excess | Gain kept |
 |---|---|---|---|---|

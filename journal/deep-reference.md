@@ -29,8 +29,11 @@ A run takes two minutes on a core, so the rates were tuned by hand, on `higher-o
 | 0.003 | 0.6, with an initial accumulator of 2 instead of 0.1 | 0.1 | 0.4315 |
 
 The first four rows predate the logit offset. The embeddings' initial scale matters most, probably because the gradient of a product of three small factors is tiny. On `higher-order`, a warm start with rates of 0.001 and 0.12 was
-0.04% worse than with the cold start's. `bursts` had five settings and `rare-drift` two. Batch size and weight decay were not tuned, nor was anything for other seeds or sizes, so a better
+0.04% worse than with the cold start's. `bursts` had five settings and `rare-drift` two. Batch size and weight decay were not tuned, nor was anything for other seeds or for 8M rows, so a better
 reference probably exists. `fm` is `tests/reference`, searched on the cold start of seed 1; it has no rate decay.
+
+At 20M rows, seed 1 gave 0.39846 with those settings, 0.39829 with batches of 4,096, and 0.39831 with those and a dense rate of 0.006. The second is stored. It was fixed after the rule's first runs at that size, which did not affect the choice.
+These runs numbered the keys differently from `reference.py`, to save memory, so that program starts from other random values and will not repeat them exactly. `fm` had two settings.
 
 ## Results
 
@@ -43,6 +46,9 @@ reference probably exists. `fm` is `tests/reference`, searched on the cold start
 | `higher-order,rows=2097152,seed=2` | 0.42197 | 0.46638 | 9.5% | 0.41340 | 0.46021 | 10.2% |
 | `higher-order,rows=2097152,seed=3` | 0.40843 | 0.46811 | 12.7% | 0.40039 | 0.46230 | 13.4% |
 | `higher-order,rows=8388608,seed=1` | 0.41765 | 0.46297 | 9.8% | not run | | |
+| `higher-order,rows=20971520,seed=1` | 0.39829 | 0.45856 | 13.1% | not run | | |
+| `higher-order,rows=20971520,seed=2` | 0.39017 | 0.45088 | 13.5% | not run | | |
+| `higher-order,rows=20971520,seed=3` | 0.38034 | 0.45130 | 15.7% | not run | | |
 | `rare-drift,rows=2097152,seed=1` | 0.11381 | 0.11415 | 0.3% | 0.10755 | 0.11299 | 4.8% |
 | `rare-drift,rows=2097152,seed=2` | 0.10944 | 0.11675 | 6.3% | 0.10652 | 0.11455 | 7.0% |
 | `rare-drift,rows=2097152,seed=3` | 0.10562 | 0.11451 | 7.8% | 0.10147 | 0.11216 | 9.5% |

@@ -1,14 +1,12 @@
 # A cold start of dcn is up to 4.5% above sequential training
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** `benchmarks/quality/deep/compare`
 - **Test:** `tests/cluster/models/test_dcn_quality.py::test_dcn_meets_its_quality_target` (a long test)
-- **Known issue:** On 2M rows whose labels depend on three fields at once, a cold start of `dcn` has a log-loss 2% to 4.5% above sequential training's, and a warm start up to 0.7%. Two runs of one command can differ by 3%. No search chooses its rates.
 
-The target is 0.2%. [The measurements](../dcn-baseline.md#against-the-reference) are single runs at 250 rounds.
+With plain Muon and 250 rounds, cold starts on 2M rows were [2% to 4.5% above the reference](../dcn-baseline.md#against-the-reference), against a target of 0.2%. No setting of that rule came within 1.6%.
 
-**Tried:** [the rates, damping, decay, initial values and rounds](../dcn-baseline.md#defaults) of today's update rule. The best was 1.6% above the reference.
-
-**Cost:** none.
+Workers now precondition their gradients, and a job has 500 to 1,000 rounds. [The mean of three seeds](../deep-update-rule.md#the-product-against-the-reference) is below the reference's in every case that was run,
+up to 20M rows. Single seeds are still up to 1.5% above it.

@@ -34,4 +34,6 @@ two settings at which clusters had 0.4304 and 0.4277. Single runs on the test's 
 So rates that `--table` accepts meet the target in the emulation. They also gain 1% on an input with 100 times the keys. The defaults were not changed: lower embedding rates
 [lose up to 2% on other inputs](../dense-optimizer.md#wrong-guesses), and Muon's rate of 5 passes by less than the emulation's error. Checking that rate on clusters with real data is left to try.
 
+[The preconditioners of `dcn`](../deep-update-rule.md) need no change to servers, and are also left to try in `spotps.torch`.
+
 **Cost:** none.

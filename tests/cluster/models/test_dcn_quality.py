@@ -12,8 +12,6 @@ from harness import REPOSITORY_DIRECTORY
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="trains twice on 2M rows")
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/dcn-misses-its-quality-target.md")
 @pytest.mark.timeout(1200)
 def test_dcn_meets_its_quality_target(tmp_path):
     python_path = f"{Path(spotps.__file__).parents[1]}:{REPOSITORY_DIRECTORY}"
