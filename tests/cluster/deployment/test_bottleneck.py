@@ -137,6 +137,7 @@ def test_report_keeps_the_timeline_and_the_usage(start_train, tmp_path):
     assert (0.19 < report["pull_to_commit_p50_seconds"] <= report["pull_to_commit_p99_seconds"]
             < report["wall_seconds"])
     usage = report["worker_usage"]
+    assert usage.pop("cross_zone_bytes") == 0
     assert all(value > 0 for value in usage.values())
     assert usage["compute_seconds"] >= 0.2 * (report["unit_count"] - 1)
     assert usage["cpu_seconds"] < usage["compute_seconds"] < report["wall_seconds"]
