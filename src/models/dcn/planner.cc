@@ -216,6 +216,8 @@ void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) 
   constexpr double kRampFraction = 1.0 / 32;
   // The ramp starts, and the taper ends, at the limit divided by this.
   constexpr uint64_t kMaxRampRatio = 32;
+  // Longer runs lengthen every round, and leave the ramp to one worker. See journal/deep-fleet.md.
+  constexpr double kMaxRunRowCount = 17000;
   const double unit_count = static_cast<double>(spec.clock_count()) * spec.partition_count();
   spec.set_window_unit_count(
       static_cast<uint32_t>(std::max(std::round(unit_count / schedule.round_count), 1.0)));
@@ -224,7 +226,9 @@ void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) 
   scheduling.set_max_units_in_flight(spec.window_unit_count());
   scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);
   scheduling.set_ramp_fraction(kRampFraction);
-  scheduling.set_max_run_length(has_runs ? spec.window_unit_count() : 0);
+  const double max_run_length =
+      std::clamp<double>(kMaxRunRowCount / schedule.unit_row_count, 1, spec.window_unit_count());
+  scheduling.set_max_run_length(has_runs ? static_cast<uint32_t>(max_run_length) : 0);
   scheduling.set_max_pipeline_depth(1);
 }
 
