@@ -35,6 +35,9 @@ A job took about 75 us of CPU time for each row at 20M rows, and 105 at 2M, in a
 The defaults were chosen on `higher-order` with seed 1 only. **Not run:** more than 20M rows, warm starts above 2M, real data, and hundreds of workers.
 With `integer` products, seeds 2 and 3 of `higher-order` at 2M rows had -0.61% and -0.97%.
 
+**At the limit on rows in flight.** Seed 1 at 20M rows, with 20 workers and a revocation every second, had -1.29%. With both rates doubled it had -1.22%; in that run, the rate times the median time
+from pull to commit was 19,200 rows, or 1/1,090 of the job. Seed 2 at 2M rows had +0.05% with both rates doubled.
+
 ## Simulations
 
 `python -m benchmarks.quality.deep.simulate` applies each window's gradients one round after it computes them. It has no ramp and no unequal delays. The figures come from a faster program for the same rule, which is not
