@@ -1,5 +1,7 @@
 #include "protocol/messaging.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "base/hash.h"
@@ -109,8 +111,11 @@ Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender
   pb::Message message;
   if (!message.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size())) ||
       message.body_case() == pb::Message::BODY_NOT_SET) {
-    return make_error(ErrorCode::kInvalidArgument, "a frame header of {} bytes is not a message",
-                      frame.header.size());
+    constexpr size_t kMaxPrintedBytes = 128;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "a frame header of {} bytes is not a message; it starts with 0x{}", frame.header.size(),
+        absl::BytesToHexString(std::string(frame.header.substr(0, kMaxPrintedBytes))));
   }
   RETURN_IF_ERROR(check_protocol_version(message));
   if (sender_role != net::PeerRole::kUnrestricted && !may_send(sender_role, message.body_case())) {
