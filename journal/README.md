@@ -156,3 +156,4 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of the clients and of `dcn` for 0.5.0](review-of-clients-0.5.0.md)
 - [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
 - [Review of the servers' admission and narrow rows for 0.5.0](review-of-servers-0.5.0.md)
+- [Review of evaluation, shared tables and the job queue for 0.5.0](review-of-evaluation-0.5.0.md)

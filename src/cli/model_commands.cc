@@ -46,6 +46,21 @@ std::string make_scratch_path() {
 using ScoreFunction = absl::FunctionRef<Status(const pb::ModelMetadata&, const models::ModelScorer&,
                                                const pb::Manifest&)>;
 
+// Held-out rows may or may not have been sampled like those of --validation.
+Status check_evaluation_rate(const pb::InputSchema& model_schema,
+                             const pb::InputSchema& given_schema) {
+  if (given_schema.negative_sampling_rate() != 0) return {};
+  for (const pb::InputSchema* schema : {&given_schema, &model_schema}) {
+    const double rate = schema->validation_negative_sampling_rate();
+    if (rate == 0 || rate == 1) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}--validation-negative-sampling-rate {} does not apply to --data; pass its "
+                      "--negative-sampling-rate, which is 1 if it has all non-clicks",
+                      schema == &model_schema ? "the model's " : "", rate);
+  }
+  return {};
+}
+
 Status score_files(const ScoringOptions& options, ScoreFunction score_rows) {
   ASSIGN_OR_RETURN(const models::StoredModel model,
                    models::StoredModel::open(options.model_directory));
@@ -66,6 +81,7 @@ Status score_files(const ScoringOptions& options, ScoreFunction score_rows) {
     }
   } else {
     input.label_type = kind.get_label_type();
+    RETURN_IF_ERROR(check_evaluation_rate(metadata.input_schema(), input.schema));
   }
   ASSIGN_OR_RETURN(const pb::Manifest manifest,
                    models::make_model_manifest(metadata.input_schema(), input, scratch_directory));

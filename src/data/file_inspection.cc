@@ -486,15 +486,10 @@ Status apply_kept_columns(const std::vector<Candidate>& candidates, InputOptions
   for (const Candidate& candidate : candidates) {
     const pb::InputFile& file = candidate.result.file;
     if (file.is_uninspected() || candidate.header.is_empty) continue;
-    Status status;
-    if (file.format() != pb::FORMAT_BINARY) {
-      status = find_kept_columns(options.schema, candidate.header.layout).status();
-    } else if (!std::ranges::equal(candidate.binary_schema.kept_columns(), options.kept_columns,
-                                   equals_ignoring_case)) {
-      status =
-          make_error(ErrorCode::kInvalidArgument, "it was not converted with --keep-columns {}",
-                     fmt::join(options.kept_columns, ","));
-    }
+    const Status status =
+        file.format() == pb::FORMAT_BINARY
+            ? find_stored_columns(options.schema, candidate.binary_schema).status()
+            : find_kept_columns(options.schema, candidate.header.layout).status();
     if (status.ok()) continue;
     return make_error(status.code(), "{}: {}", object_store::redact_location(file.location()),
                       status.message());

@@ -5,6 +5,7 @@
 #include "data/binary/binary_format.h"
 #include "data/binary/block_codec.h"
 #include "data/features/columns.h"
+#include "data/features/kept_cells.h"
 #include "data/text/tokens.h"
 
 namespace spotps::data {
@@ -106,11 +107,10 @@ std::vector<uint32_t> map_stored_fields(const pb::InputSchema& file_schema,
 
 class BinaryReader final : public FileReader {
  public:
-  BinaryReader(OpenFile file, pb::BinaryFooter footer)
+  BinaryReader(OpenFile file, pb::BinaryFooter footer, std::vector<size_t> kept_indexes)
       : file_(std::move(file)),
         footer_(std::move(footer)),
-        decoder_(std::max(footer_.version(), 1U), file_.options,
-                 !file_.manifest.schema().kept_columns().empty()) {
+        decoder_(std::max(footer_.version(), 1U), file_.options, std::move(kept_indexes)) {
     if (file_.options.includes_fields)
       field_indexes_ = map_stored_fields(footer_.schema(), file_.manifest.schema());
   }
@@ -321,7 +321,15 @@ uint64_t get_end_row(const pb::BinaryIndex& index) {
 
 Result<std::unique_ptr<FileReader>> open_binary_reader(OpenFile file) {
   ASSIGN_OR_RETURN(pb::BinaryFooter footer, read_footer(file.entry, *file.source));
-  return std::make_unique<BinaryReader>(std::move(file), std::move(footer));
+  Result<std::vector<size_t>> kept_indexes =
+      find_stored_columns(file.manifest.schema(), footer.schema());
+  if (!kept_indexes.ok()) {
+    return make_error(kept_indexes.status().code(), "{}: {}",
+                      object_store::redact_location(file.entry.location()),
+                      kept_indexes.status().message());
+  }
+  return std::make_unique<BinaryReader>(std::move(file), std::move(footer),
+                                        *std::move(kept_indexes));
 }
 
 }  // namespace spotps::data

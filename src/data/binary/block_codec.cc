@@ -1,5 +1,8 @@
 #include "data/binary/block_codec.h"
 
+#include <absl/container/inlined_vector.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -136,9 +139,9 @@ bool BlockDecoder::take_weights_and_fields(std::string_view payload) {
          (header_.field_count == 0 || header_.field_count == header_.key_count) &&
          array_decoder_.take_array(payload, header_.weight_count, weights_) &&
          std::ranges::all_of(weights_, is_weight) &&
-         (!(includes_fields_ || includes_kept_texts_) ||
+         ((!includes_fields_ && kept_indexes_.empty()) ||
           array_decoder_.take_array(payload, header_.field_count, fields_)) &&
-         (!includes_kept_texts_ || take_kept_texts(payload));
+         (kept_indexes_.empty() || take_kept_texts(payload));
 }
 
 bool BlockDecoder::take_kept_texts(std::string_view payload) {
@@ -150,7 +153,14 @@ bool BlockDecoder::take_kept_texts(std::string_view payload) {
   }
   for (const uint32_t length : lengths) {
     if (length > payload.size()) return false;
-    kept_texts_.emplace_back(payload.substr(0, length));
+    const absl::InlinedVector<absl::string_view, 8> cells =
+        absl::StrSplit(absl::string_view(payload.data(), length), '\t');
+    std::string& text = kept_texts_.emplace_back();
+    for (const size_t index : kept_indexes_) {
+      if (index >= cells.size()) return false;
+      text.append(cells[index].data(), cells[index].size()).push_back('\t');
+    }
+    text.pop_back();
     payload.remove_prefix(length);
   }
   return payload.empty();

@@ -59,11 +59,12 @@ class BlockEncoder {
 
 class BlockDecoder {
  public:
+  // kept_indexes selects cells of the stored kept texts; see find_stored_columns.
   explicit BlockDecoder(uint32_t version = kBinaryVersion, ReaderOptions options = {},
-                        bool includes_kept_texts = false)
+                        std::vector<size_t> kept_indexes = {})
       : version_(version),
         includes_fields_(options.includes_fields),
-        includes_kept_texts_(includes_kept_texts) {}
+        kept_indexes_(std::move(kept_indexes)) {}
 
   // Returns false if payload is malformed.
   bool decode_block(std::string_view payload);
@@ -82,7 +83,7 @@ class BlockDecoder {
 
   uint32_t version_;
   bool includes_fields_;
-  bool includes_kept_texts_;
+  std::vector<size_t> kept_indexes_;
   BlockHeader header_{};
   base::ArrayDecoder array_decoder_;
   std::vector<float> labels_;

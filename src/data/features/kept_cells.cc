@@ -34,6 +34,22 @@ Result<std::vector<size_t>> find_kept_columns(const pb::InputSchema& schema,
   return indexes;
 }
 
+Result<std::vector<size_t>> find_stored_columns(const pb::InputSchema& schema,
+                                                const pb::InputSchema& file_schema) {
+  std::vector<size_t> indexes;
+  const auto& stored_names = file_schema.kept_columns();
+  for (const std::string& name : schema.kept_columns()) {
+    const auto match = std::ranges::find_if(
+        stored_names, [&](const std::string& other) { return equals_ignoring_case(name, other); });
+    if (match == stored_names.end()) {
+      return make_error(ErrorCode::kInvalidArgument, "it was not converted with --keep-columns {}",
+                        name);
+    }
+    indexes.push_back(match - stored_names.begin());
+  }
+  return indexes;
+}
+
 void append_kept_cell(const Cell& cell, std::string& text) {
   const auto append_value = [&]<typename Value>(const Value& value) {
     if constexpr (std::is_same_v<Value, std::string_view>) {

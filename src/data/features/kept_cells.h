@@ -15,6 +15,10 @@ namespace spotps::data {
 Result<std::vector<size_t>> find_kept_columns(const pb::InputSchema& schema,
                                               const pb::TextLayout& layout);
 
+// The same for a converted file: the index of each among the cells of the file's kept texts.
+Result<std::vector<size_t>> find_stored_columns(const pb::InputSchema& schema,
+                                                const pb::InputSchema& file_schema);
+
 void append_kept_cell(const Cell& cell, std::string& text);
 
 }  // namespace spotps::data

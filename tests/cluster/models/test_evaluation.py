@@ -106,6 +106,33 @@ def test_kept_columns_precede_the_predictions(directory, name):
     assert name in result.stderr and "absent" in result.stderr
 
 
+def test_converted_file_offers_each_of_its_kept_columns(directory):
+    run_scoring("convert", directory, "held.csv", *COLUMN_OPTIONS, "--keep-columns=id,country,site",
+                "--output", directory / "kept.spotps")
+    for command, option in [("evaluate", "--slice-by=country"),
+                            ("predict", "--keep-columns=Site,id")]:
+        assert (run_scoring(command, directory, "kept.spotps", option).stdout
+                == run_scoring(command, directory, "held.csv", option).stdout)
+
+
+def test_evaluation_never_assumes_the_sampling_rate_of_a_validation(directory, tmp_path):
+    validation_option = "--validation-negative-sampling-rate=0.9"
+    run_spotps("train", "--data", directory / "train.csv", *COLUMN_OPTIONS, "--validation",
+               directory / "held.csv", validation_option, *SMALL_CLUSTER, "--output",
+               tmp_path / "out")
+    path = directory / "held.csv"
+    for result in [run_scoring("evaluate", tmp_path, path, check=False),
+                   run_scoring("evaluate", directory, path, validation_option, check=False)]:
+        assert result.returncode == 1 and "pass its --negative-sampling-rate" in result.stderr
+    predictions = np.array(run_scoring("predict", tmp_path, path).stdout.split(), dtype=float)
+    for rate in [1, 0.25]:
+        columns = make_columns(2, 3000)
+        columns["w"] = np.where(columns["click"], 1, 1 / rate) * columns["w"]
+        result = run_scoring("evaluate", tmp_path, path, f"--negative-sampling-rate={rate}",
+                             "--slice-by=country", "--json")
+        check_quality(json.loads(result.stdout), columns, predictions, 1e-7)
+
+
 def test_kept_cells_are_escaped_and_a_bad_row_keeps_its_line(directory):
     (directory / "odd.csv").write_text('id,item,site,w\n"a\tb\nc\\",i1,s1,1\nx,y\n,i1,s1,1\n')
     lines = run_scoring("predict", directory, "odd.csv", "--keep-columns=id,site",
