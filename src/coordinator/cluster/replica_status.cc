@@ -25,16 +25,24 @@ std::set<std::string_view> list_usable_zones(const pb::ShardMap& map,
   return zones;
 }
 
-// Returns whether the shard's synced replicas and retired holders are all in one zone.
-bool is_in_one_zone(const pb::ShardMap& map, const pb::ShardMap::Shard& shard) {
-  std::vector<protocol::ServerId> holders(shard.retired_server_ids().begin(),
-                                          shard.retired_server_ids().end());
-  for (const auto& replica : shard.replicas()) {
-    if (replica.synced()) holders.push_back(replica.server_id());
-  }
-  return std::ranges::all_of(holders, [&](protocol::ServerId server_id) {
-    return protocol::is_same_zone(map.servers(server_id).zone(), map.servers(holders[0]).zone());
+bool are_in_one_zone(const pb::ShardMap& map, std::span<const protocol::ServerId> server_ids) {
+  return std::ranges::all_of(server_ids, [&](protocol::ServerId server_id) {
+    return protocol::is_same_zone(map.servers(server_id).zone(), map.servers(server_ids[0]).zone());
   });
+}
+
+// Returns whether some commit of the shard has all its copies in one zone. The commits before a
+// move are on the synced replicas and the retired holders, and the later ones on the current
+// replicas.
+bool is_in_one_zone(const pb::ShardMap& map, const pb::ShardMap::Shard& shard) {
+  std::vector<protocol::ServerId> earlier_ids(shard.retired_server_ids().begin(),
+                                              shard.retired_server_ids().end());
+  std::vector<protocol::ServerId> current_ids;
+  for (const auto& replica : shard.replicas()) {
+    current_ids.push_back(replica.server_id());
+    if (replica.synced()) earlier_ids.push_back(replica.server_id());
+  }
+  return are_in_one_zone(map, earlier_ids) || are_in_one_zone(map, current_ids);
 }
 
 }  // namespace
