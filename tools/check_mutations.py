@@ -22,6 +22,7 @@ class Mutation:
     path: str
     original: str
     replacement: str
+    combines_faults: bool = False  # Selects the seeds of `simulate --combined`.
 
 
 MUTATIONS = [
@@ -230,6 +231,29 @@ MUTATIONS = [
         "has_verified_replicas(protocol::ShardId shard) const {",
         "has_verified_replicas(protocol::ShardId shard) const { return true;",
     ),
+    Mutation(
+        "status: a shard with an unsynced replica never counts as under-replicated",
+        "src/coordinator/cluster/replica_status.cc",
+        "is_well_placed && is_rebalancing &&\n"
+        "        std::ranges::all_of(shard.retired_server_ids(), is_available)",
+        "is_well_placed && (is_rebalancing || true)",
+        combines_faults=True,
+    ),
+    Mutation(
+        "fdatasync of a delta",
+        "src/server/storage/checkpoint_directory.cc",
+        "RETURN_IF_ERROR(writer.sync_file());",
+        "if (!get_shard_files(shard).unfinished.is_delta) RETURN_IF_ERROR(writer.sync_file());",
+        combines_faults=True,
+    ),
+    Mutation(
+        "a merge removes the deltas before its base is durable",
+        "src/server/storage/checkpoint_directory.cc",
+        "unfinished.position = position;",
+        "if (!is_delta) RETURN_IF_ERROR(remove_deltas_before(shard, UINT64_MAX));"
+        "unfinished.position = position;",
+        combines_faults=True,
+    ),
 ]
 
 
@@ -240,11 +264,13 @@ def copy_tracked_files(target_directory: Path) -> None:
         shutil.copy(REPOSITORY / name, target_directory / name)
 
 
-def find_failure(tree: Path, seed_count: int, job_count: int) -> str | None:
+def find_failure(tree: Path, seed_count: int, job_count: int,
+                 combines_faults: bool = False) -> str | None:
     """Builds and runs the simulation, and returns the first failing seed's line."""
     build = ["cmake", "--build", "build", "--target", "simulate", "-j", str(job_count)]
     subprocess.run(build, cwd=tree, check=True, stdout=subprocess.DEVNULL)
     options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
+    options += ["--combined"] if combines_faults else []
     result = subprocess.run([tree / "build/simulate", *options], capture_output=True, text=True)
     return result.stdout.splitlines()[0] if result.returncode != 0 else None
 
@@ -255,7 +281,7 @@ def check_mutation(tree: Path, mutation: Mutation, seed_count: int, job_count: i
     if source.count(mutation.original) != 1:
         sys.exit(f"{mutation.path}: expected one occurrence of {mutation.original!r}")
     path.write_text(source.replace(mutation.original, mutation.replacement))
-    failure = find_failure(tree, seed_count, job_count)
+    failure = find_failure(tree, seed_count, job_count, mutation.combines_faults)
     path.write_text(source)
     print(f"{mutation.name}: {'caught by ' + failure if failure else 'NOT CAUGHT'}", flush=True)
     return failure is not None

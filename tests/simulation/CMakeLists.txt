@@ -11,6 +11,7 @@ add_test(NAME simulation_seeds_with_input COMMAND simulate --seed 1001 --count 5
 add_test(NAME simulation_seeds_with_identity_faults COMMAND simulate --seed 2001 --count 500)
 add_test(NAME simulation_seeds_with_zones COMMAND simulate --seed 4001 --count 500)
 add_test(NAME simulation_seeds_with_snapshots COMMAND simulate --snapshots --seed 851 --count 300)
+add_test(NAME simulation_seeds_with_combined_faults COMMAND simulate --combined --count 100)
 
 add_executable(failure_cases_test assignments_test.cc checkpoint_crash_test.cc failure_cases_test.cc
                store_rollback_test.cc)

@@ -38,6 +38,8 @@ void add_result(const RunResult& result, RunResult& totals) {
   totals.log_only_replica_count += result.log_only_replica_count;
   totals.slice_reply_count += result.slice_reply_count;
   totals.simulated_seconds += result.simulated_seconds;
+  for (const auto& [name, count] : result.combined_fault_counts)
+    totals.combined_fault_counts[name] += count;
 }
 
 }  // namespace
@@ -49,6 +51,7 @@ int main(int argc, char** argv) {
   unsigned thread_count = std::thread::hardware_concurrency();
   bool is_tracing = false;
   bool takes_snapshots = false;
+  bool combines_faults = false;
   CLI::App app("Runs the production nodes in a deterministic simulation and checks P1-P5.");
   app.add_option("--seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of seeds");
@@ -56,6 +59,8 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", max_failure_count, "Stop after this many failing seeds");
   app.add_flag("--trace", is_tracing, "Print every fault, message and log batch");
   app.add_flag("--snapshots", takes_snapshots, "Also take snapshots, and restore them");
+  app.add_flag("--combined", combines_faults,
+               "Lose power, disks and zones during merges, restarts, moves and snapshots");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, report_crash);
   std::signal(SIGSEGV, report_crash);
@@ -72,7 +77,9 @@ int main(int argc, char** argv) {
     while (failed_count < max_failure_count &&
            (current_seed = next_seed++) < first_seed + seed_count) {
       const RunResult result =
-          spotps::simulation::run_random_job(current_seed, is_tracing, takes_snapshots);
+          combines_faults
+              ? spotps::simulation::run_job_with_combined_faults(current_seed, is_tracing)
+              : spotps::simulation::run_random_job(current_seed, is_tracing, takes_snapshots);
       const std::lock_guard lock(mutex);
       add_result(result, totals);
       if (result.violation.empty()) {
@@ -87,6 +94,7 @@ int main(int argc, char** argv) {
   for (std::thread& thread : threads) thread = std::thread(run_seeds);
   for (std::thread& thread : threads) thread.join();
 
+  for (const auto& [name, count] : totals.combined_fault_counts) fmt::print("{} {}\n", count, name);
   fmt::print("{} jobs, {} pauses, {} cancels, {} snapshots, {} restores, ", totals.job_count,
              totals.pause_count, totals.cancel_count, totals.snapshot_count, totals.restore_count);
   fmt::print("{:.1f} simulated hours, {} faults, {} disk losses, {} terms, {} map versions, ",

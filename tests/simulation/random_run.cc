@@ -1,5 +1,6 @@
 #include "simulation/random_run.h"
 
+#include "simulation/combined_faults.h"
 #include "simulation/random_faults.h"
 
 namespace spotps::simulation {
@@ -103,6 +104,23 @@ bool run_jobs(SimulatedCluster& cluster, uint64_t job_count) {
   return check_export_after_restores(cluster);
 }
 
+RunResult summarize_run(SimulatedCluster& cluster, base::TimePoint start_time) {
+  const Simulator& simulator = cluster.simulator;
+  return {.violation = simulator.get_violation(),
+          .event_hash = simulator.get_event_hash(),
+          .job_count = 1,
+          .pause_count = cluster.submitter.pause_count,
+          .cancel_count = cluster.submitter.cancelled_job_ids.size(),
+          .snapshot_count = cluster.submitter.snapshot_count,
+          .restore_count = cluster.submitter.replaced_job_ids.size(),
+          .rejected_push_count = cluster.get_checker().count_outcomes(PushOutcome::kRejected),
+          .term_count = cluster.get_job_state().get_term().term(),
+          .map_version_count = cluster.get_job_state().get_shard_map().version(),
+          .log_only_replica_count = cluster.log_only_replica_count,
+          .slice_reply_count = cluster.slice_reply_count,
+          .simulated_seconds = base::to_seconds(simulator.now() - start_time)};
+}
+
 }  // namespace
 
 RunResult run_random_job(uint64_t seed, bool is_tracing, bool takes_snapshots) {
@@ -136,21 +154,45 @@ RunResult run_random_job(uint64_t seed, bool is_tracing, bool takes_snapshots) {
       simulator.run_until([&faults] { return faults.has_stopped(); }, 1h)) {
     cluster.check_completion();
   }
-  return {.violation = simulator.get_violation(),
-          .event_hash = simulator.get_event_hash(),
-          .job_count = job_count,
-          .pause_count = cluster.submitter.pause_count,
-          .cancel_count = cluster.submitter.cancelled_job_ids.size(),
-          .snapshot_count = cluster.submitter.snapshot_count,
-          .restore_count = cluster.submitter.replaced_job_ids.size(),
-          .fault_count = faults.get_fault_count(),
-          .disk_loss_count = faults.get_disk_loss_count(),
-          .rejected_push_count = cluster.get_checker().count_outcomes(PushOutcome::kRejected),
-          .term_count = cluster.get_job_state().get_term().term(),
-          .map_version_count = cluster.get_job_state().get_shard_map().version(),
-          .log_only_replica_count = cluster.log_only_replica_count,
-          .slice_reply_count = cluster.slice_reply_count,
-          .simulated_seconds = base::to_seconds(simulator.now() - start_time)};
+  RunResult result = summarize_run(cluster, start_time);
+  result.job_count = job_count;
+  result.fault_count = faults.get_fault_count();
+  result.disk_loss_count = faults.get_disk_loss_count();
+  return result;
+}
+
+RunResult run_job_with_combined_faults(uint64_t seed, bool is_tracing) {
+  Simulator simulator(seed);
+  simulator.is_tracing = is_tracing;
+  const base::TimePoint start_time = simulator.now();
+  ClusterShape shape{.shard_count = static_cast<uint32_t>(simulator.draw_integer(1, 4)),
+                     .partition_count = 3,
+                     .clock_count = 50,
+                     .staleness_bound = static_cast<uint32_t>(simulator.draw_integer(0, 3)),
+                     .takes_snapshots = true,
+                     .has_window_table = seed % 2 == 1,
+                     .has_narrow_weights = seed % 3 == 0,
+                     .window_unit_count = seed % 4 == 3 ? 2U : 0U,
+                     .compute_time = 500ms};
+  draw_thresholds(simulator, shape);
+  draw_replication(simulator, shape);
+  // It has more units than other jobs, and few shards.
+  shape.disk_capacity_bytes = std::max(shape.disk_capacity_bytes, 4 * kSufficientDiskBytes);
+  SimulatedCluster cluster(simulator, shape);
+  cluster.submitter.snapshot_probability = 0.1;
+  CombinedFaults faults(cluster);
+  // A restore would hide the loss of a shard, so most seeds have none.
+  const bool is_exported =
+      seed % 5 == 0 ? run_jobs(cluster, 1) : cluster.start_job() && cluster.check_export();
+  if (is_exported && simulator.run_until([&faults] { return faults.has_stopped(); }, 1h))
+    cluster.check_completion();
+  RunResult result = summarize_run(cluster, start_time);
+  result.combined_fault_counts = faults.get_fault_counts();
+  for (const auto& [name, count] : faults.get_fault_counts()) {
+    result.fault_count += count;
+    result.disk_loss_count += name.starts_with("power") ? 0 : count;
+  }
+  return result;
 }
 
 }  // namespace spotps::simulation

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 
 namespace spotps::simulation {
@@ -21,9 +22,13 @@ struct RunResult {
   uint64_t log_only_replica_count = 0;
   uint64_t slice_reply_count = 0;
   double simulated_seconds = 0;
+  std::map<std::string, uint64_t> combined_fault_counts;
 };
 
 // Runs one or more jobs on a cluster. Its shape, thresholds and faults all follow from seed.
 RunResult run_random_job(uint64_t seed, bool is_tracing = false, bool takes_snapshots = false);
+
+// Runs one job with snapshots and restores under CombinedFaults.
+RunResult run_job_with_combined_faults(uint64_t seed, bool is_tracing);
 
 }  // namespace spotps::simulation

@@ -24,7 +24,7 @@ SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": S
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
              "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS, "zones", "three_replicas",
-             "restarts_in_place")
+             "restarts_in_place", "log_only_overlaps", "zones_with_snapshots")
 SHORT_CHECKPOINT_INTERVAL_MS = 200
 LARGE_UPDATE_PROBABILITY = 0.1
 SMALL_DISK_BYTES = 512 << 20
@@ -73,6 +73,17 @@ def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> 
         return replace(spec, clock_count=spec.clock_count // 2,
                        large_update_probability=LARGE_UPDATE_PROBABILITY,
                        expected_log_pattern="takes back [1-9]")
+    if scenario == "log_only_overlaps":
+        return replace(spec, clock_count=spec.clock_count // 2,
+                       large_update_probability=LARGE_UPDATE_PROBABILITY,
+                       checkpoint_interval_ms=5 * SHORT_CHECKPOINT_INTERVAL_MS,
+                       interruptions=(Interruption("training", True, clock_fraction=0.9),),
+                       expected_log_pattern="takes back")
+    if scenario == "zones_with_snapshots":
+        return replace(spec, clock_count=spec.clock_count // 2, server_count=6,
+                       checkpoint_interval_ms=SHORT_CHECKPOINT_INTERVAL_MS,
+                       train_options=("--zones=3", "--replicas=3",
+                                      "--snapshot-interval-seconds=0.5"))
     if scenario == "zones":
         return replace(spec, server_count=6, train_options=("--zones=3",))
     if scenario == "three_replicas":

@@ -96,6 +96,38 @@ def test_new_cluster_restores_from_a_bucket_and_the_old_one_does_not_publish(
     assert not list_snapshot_objects(storage)
 
 
+@pytest.mark.parametrize("has_head_start", [True, False])
+def test_old_cluster_returns_while_the_restored_job_runs(start_spotps, storage, tmp_path,
+                                                         has_head_start):
+    """Both write snapshots to one output. With has_head_start, the old one publishes first."""
+    arguments = make_bucket_job(tmp_path)
+    old_cluster = start_cluster(start_spotps, tmp_path / "old")
+    old_worker = old_cluster.start_worker()
+    old_submitter = old_cluster.start_submitter(*arguments, "--work-directory", tmp_path / "work")
+    wait_for_snapshots(old_submitter, 2)
+    old_worker.kill()
+    old_submitter.send_signal(signal.SIGSTOP)
+
+    new_cluster = start_cluster(start_spotps, tmp_path / "new")
+    new_submitter = new_cluster.start_submitter(*arguments)
+    new_cluster.wait_for_phase("running")
+    assert "restores snapshot" in new_submitter.read_log()
+    old_submitter.send_signal(signal.SIGCONT)
+    old_cluster.start_worker()
+    if has_head_start:
+        old_submitter.wait_for_success()
+    new_cluster.start_worker()
+    assert sorted(process.wait_for_exit() for process in (old_submitter, new_submitter)) == [0, 1]
+    assert read_key_counts(OUTPUT_URL) == {7: 2000}
+    commits = storage.objects["/bucket/night/commits.tsv"][0].splitlines()
+    assert len({tuple(line.split()[:2]) for line in commits}) == len(commits)
+    for cluster in (old_cluster, new_cluster):
+        cluster.run_submitter(*arguments).wait_for_success()
+        assert cluster.get_status()["phase"] in ("cancelled", "exported")
+    assert read_key_counts(OUTPUT_URL) == {7: 2000}
+    assert not list_snapshot_objects(storage)
+
+
 def test_replaced_jobs_submitter_keeps_the_snapshots(start_spotps, storage, tmp_path):
     arguments = make_bucket_job(tmp_path)
     cluster = JobCluster(start_spotps, tmp_path)
