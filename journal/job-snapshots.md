@@ -26,6 +26,34 @@ submission would leave a job that counts as discarded.
 - **Attempt IDs.** 24 of the first 900 seeds of `simulate --snapshots` reported a rejected attempt in the model. A job restored in the same
   term started at the same ID as its predecessor, so one ID named a restored commit and a new attempt. Its first ID now depends on its job ID.
 
+## What a user's trial found
+
+Deleting `cluster/` is how 0.4.0 discards a job, and the first restore used the rule of a resume, which tolerates changed input because the job still exists.
+
+| After `cluster/` was deleted | First result | Now |
+|---|---|---|
+| `--data` had a new file | Exit status 0, and a model without its rows | A new job |
+| `--data` had lost a file | The old job, with that file | A new job |
+| `--init-model` was replaced, or its pattern had a later match | Exit status 0, and a continuation of the old model | A new job |
+| `--worker-command` or a custom job's `--validation` had changed | The old job | A new job |
+| A built-in model's `--validation` had changed | The job required the old rows | A restore, judged on the new rows |
+
+The rule: a restore that nobody asked for must give the model that a new job would. Its cost is that a directory that grows during a job needs `--restore` after the cluster's loss;
+the warning names the new file. The published model's input fingerprint would have been less code, but it includes modification times, so a new machine's copy of the input would have lost the snapshot.
+
+`--init-model 'nights/**'` preferred a failed night's snapshot to every earlier published model. A repeated restore with `--job-id` exited with 1, because the model has the new job's ID. Both are fixed.
+
+These found nothing:
+
+- A truncated, empty or missing part, and an empty or missing `model.json`, in the newest snapshot.
+- `--restore --queue` with another job in the queue. A second `--restore` on one local output is refused by its lock.
+- A PyTorch job with `muon` and `adam` tables and `--validation`, killed under 0.4.0 in an open window, then resumed, killed and restored: its predictions equal those of an uninterrupted 0.4.0 job bit for bit.
+- `lr`, `fm` and PyTorch models and binary input of 0.4.0 give the same predictions, and its `examples/deepfm.py` runs.
+- `dcn` on 60,000 rows with a real column scaled by 1e-6 or 1e6, or all weights at 1e-9 or 1e9: the log-loss stays within 0.001 of 0.504, and `load_network` within 2e-6 of `predict`.
+  Outliers of 1e9 in 0.2% of the rows give 0.510 on clean rows (`lr`: 0.588). `--learning-rate 10000` is rejected by the gate.
+
+With a weight of 10,000 on 0.1% of the rows, `dcn` reaches an unweighted log-loss of 0.55 to 0.56, and 0.546 with float32 products, against 0.506 for `lr`. The cause was not isolated.
+
 ## Measurements
 
 `benchmarks/snapshots --table-rows 50000000 --rows 8000000 --interval-seconds 1`, three runs: `dcn` with 0.9 billion parameters, synthetic

@@ -52,6 +52,19 @@ bool has_command_fingerprint(const JobCommand& command, const pb::JobSpec& spec)
              compute_command_fingerprint(command.job, command.run, !command.is_job_in_output);
 }
 
+Status check_same_init_model(const RunOptions& run, const pb::JobSpec& spec) {
+  pb::JobSpec requested_spec;
+  auto& settings = *requested_spec.mutable_settings() = spec.settings();
+  if (run.init_model_directory.empty()) {
+    settings.erase(models::kInitModelSetting);
+  } else if (const auto model = models::read_model_metadata(run.init_model_directory); model.ok()) {
+    settings[models::kInitModelSetting] = models::identify_model(*model);
+  } else if (model.status().code() != ErrorCode::kNotFound || !has_warm_start(spec)) {
+    return name_option("--init-model", model.status());  // A job may outlive a model it has loaded.
+  }
+  return check_same_settings(spec, requested_spec);
+}
+
 // For a command that the fingerprint does not vouch for: compares what the job has recorded of the
 // input options and --init-model.
 Status check_recorded_options(const JobCommand& command, const pb::JobSpec& spec,
@@ -65,16 +78,7 @@ Status check_recorded_options(const JobCommand& command, const pb::JobSpec& spec
   if (!run.init_model_pattern.empty()) {
     return run.job_id != 0 ? Status() : make_other_command_error();
   }
-  pb::JobSpec requested_spec;
-  auto& settings = *requested_spec.mutable_settings() = spec.settings();
-  if (run.init_model_directory.empty()) {
-    settings.erase(models::kInitModelSetting);
-  } else if (const auto model = models::read_model_metadata(run.init_model_directory); model.ok()) {
-    settings[models::kInitModelSetting] = models::identify_model(*model);
-  } else if (model.status().code() != ErrorCode::kNotFound || !has_warm_start(spec)) {
-    return name_option("--init-model", model.status());  // A job may outlive a model it has loaded.
-  }
-  return check_same_settings(spec, requested_spec);
+  return check_same_init_model(run, spec);
 }
 
 // Returns the workload of spec, unless command asks for another job.
@@ -96,9 +100,33 @@ Result<pb::Workload> open_workload(const JobCommand& command, const pb::JobSpec&
   return workload;
 }
 
+Status check_current_init_model(RunOptions run, const pb::JobSpec& spec) {
+  if (!run.init_model_pattern.empty()) {
+    Status status = select_last_init_model(run);
+    if (!status.ok() && status.code() != ErrorCode::kNotFound) return status;
+    if (run.init_model_directory.empty()) return {};  // A job may outlive a model it has loaded.
+  }
+  return check_same_init_model(run, spec);
+}
+
+// A built-in model's training does not depend on --validation. A custom job's units divide it.
+Status adopt_current_validation(const RunOptions& run, const pb::Workload& workload,
+                                pb::JobSpec& spec) {
+  if (!workload.has_validation_manifest()) {
+    spec.mutable_submission()->clear_validation();
+    return {};
+  }
+  pb::Workload validation;
+  *validation.mutable_manifest() = workload.validation_manifest();
+  Status status = check_recorded_files(run, validation).status();
+  if (status.code() != ErrorCode::kFailedPrecondition) return status;
+  return make_error(kOtherJobUnfinished, "--validation: {}", status.message());
+}
+
 // Keeps the job from a later night's command, whose paths are the same but have other contents.
-Status check_job_input(const JobCommand& command, const pb::Workload& workload, bool is_sealed,
-                       pb::JobSpec& spec) {
+Status check_job_input(const JobCommand& command, const pb::Workload& workload,
+                       const RevisionOptions& options, pb::JobSpec& spec) {
+  const bool is_sealed = options.is_sealed;
   const Result<uint64_t> lost_file_count = check_recorded_files(command.run, workload);
   if (lost_file_count.status().code() == ErrorCode::kFailedPrecondition) {
     return make_error(kOtherJobUnfinished, "{}. {}", lost_file_count.status().message(),
@@ -108,6 +136,10 @@ Status check_job_input(const JobCommand& command, const pb::Workload& workload, 
   }
   if (!lost_file_count.ok()) return make_unverified_input_error(spec, lost_file_count.status());
   const int file_count = workload.manifest().files_size();
+  if (*lost_file_count > 0 && options.requires_current_input) {
+    return make_error(kOtherJobUnfinished, "--data lacks {} of its {} files", *lost_file_count,
+                      file_count);
+  }
   if (*lost_file_count > 0 && !is_sealed) {
     spdlog::warn("{} of the job's {} files are gone; it pauses if a worker needs one of them",
                  *lost_file_count, file_count);
@@ -125,6 +157,9 @@ Status check_job_input(const JobCommand& command, const pb::Workload& workload, 
                         "--data lacks {} of its {} files and has new ones such as {}",
                         *lost_file_count, file_count, location);
     }
+    if (options.requires_current_input) {
+      return make_error(kOtherJobUnfinished, "--data has new files such as {}", location);
+    }
     spdlog::warn("job {} ignores the files that --data has gained since its submission, such as {}",
                  spec.job_id(), location);
   }
@@ -132,8 +167,10 @@ Status check_job_input(const JobCommand& command, const pb::Workload& workload, 
   return {};
 }
 
-Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec, bool is_sealed) {
+Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec,
+                                const RevisionOptions& options) {
   const RunOptions& run = command.run;
+  const bool is_sealed = options.is_sealed;
   if (run.job_id != 0 && run.job_id != spec.job_id() &&
       std::ranges::count(spec.restore().previous_job_ids(), run.job_id) == 0) {
     return make_error(kOtherJobUnfinished, "--job-id is {}, but the unfinished job is another",
@@ -150,7 +187,11 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec, boo
                        files));
     if (has_moved) spec.mutable_submission()->set_has_moved_input(true);
   }
-  RETURN_IF_ERROR(check_job_input(command, workload, is_sealed, spec));
+  RETURN_IF_ERROR(check_job_input(command, workload, options, spec));
+  if (options.requires_current_input) {
+    RETURN_IF_ERROR(check_current_init_model(run, spec));
+    RETURN_IF_ERROR(adopt_current_validation(run, workload, spec));
+  }
   const auto revise_manifest = [&](const std::string& scratch_directory, pb::Manifest& manifest) {
     manifest.set_max_bad_row_count(spec.max_bad_row_count());
     return recover_conversions(scratch_directory, is_sealed, manifest);
@@ -206,16 +247,16 @@ Status check_may_start_job(const RunOptions& run) {
 }
 
 Result<pb::JobSpec> revise_stored_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
-                                       bool is_sealed) {
+                                       const RevisionOptions& options) {
   JobOptions job = command.job;
   job.input.merges_binary_types = stored_spec.rule_version() != 0;
   return revise_spec({job, command.run, command.scratch_directory, command.is_job_in_output},
-                     stored_spec, is_sealed);
+                     stored_spec, options);
 }
 
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed) {
-  Result<pb::JobSpec> spec = revise_stored_spec(command, stored_spec, is_sealed);
+  Result<pb::JobSpec> spec = revise_stored_spec(command, stored_spec, {.is_sealed = is_sealed});
   if (spec.ok()) return spec;
   return make_error(
       spec.status().code(),

@@ -19,8 +19,15 @@ Status check_may_start_job(const RunOptions& run);
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed);
 
+struct RevisionOptions {
+  bool is_sealed = false;
+  // The job must have what a new job of the command would read: no file of --data is new or gone,
+  // and --init-model, if it exists, is the same. A built-in model's --validation is copied again.
+  bool requires_current_input = false;
+};
+
 // As make_resumed_spec, without advice on an unfinished job in its errors.
 Result<pb::JobSpec> revise_stored_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
-                                       bool is_sealed);
+                                       const RevisionOptions& options);
 
 }  // namespace spotps::submit

@@ -1,5 +1,7 @@
 #include "submit/resume/model_identity.h"
 
+#include <fmt/ranges.h>
+
 #include <array>
 #include <map>
 
@@ -18,6 +20,8 @@ constexpr const char* kInputSetting = "input-fingerprint";
 constexpr const char* kWorkerCommandSetting = "details-fingerprint";
 constexpr const char* kLocalContentSetting = "local-content-fingerprint";
 constexpr const char* kUnversionedUrlsSetting = "unversioned-url-fingerprint";
+// The jobs that a restored one continues, each between spaces.
+constexpr const char* kPreviousJobsSetting = "previous-job-ids";
 // Precedes the names of the input fingerprints of the job's last resume, if they differ.
 constexpr std::string_view kResumePrefix = "resume-";
 
@@ -166,8 +170,7 @@ Result<std::string> describe_other_input(const RunOptions& run, const pb::ModelM
         std::ranges::any_of(identity.input_locations, is_http_url)) {
       return std::string("its release has recorded neither --worker-command nor a URL's query");
     }
-  } else if (settings.at(kWorkerCommandSetting) !=
-             format_hash(base::hash_bytes(identity.worker_command))) {
+  } else if (!has_worker_command(identity, metadata)) {
     return std::string("its command had another --worker-command");
   }
   std::string reason = "its command had a URL with another query";
@@ -215,12 +218,27 @@ void record_resume_fingerprints(const RunOptions& run,
     recorded[std::string(kResumePrefix) + name] = value;
 }
 
+void store_worker_command(const CommandIdentity& identity, pb::ModelMetadata& metadata) {
+  (*metadata.mutable_job_settings())[kWorkerCommandSetting] =
+      format_hash(base::hash_bytes(identity.worker_command));
+}
+
+bool has_worker_command(const CommandIdentity& identity, const pb::ModelMetadata& metadata) {
+  const auto entry = metadata.job_settings().find(kWorkerCommandSetting);
+  return entry != metadata.job_settings().end() &&
+         entry->second == format_hash(base::hash_bytes(identity.worker_command));
+}
+
 void store_model_identity(const CommandIdentity& identity, const pb::JobSpec& spec,
                           pb::ModelMetadata& metadata) {
   auto& settings = *metadata.mutable_job_settings();
   for (const auto& [name, value] : spec.submission().input_fingerprints()) settings[name] = value;
   settings[kOptionsSetting] = identity.options_fingerprint;
-  settings[kWorkerCommandSetting] = format_hash(base::hash_bytes(identity.worker_command));
+  store_worker_command(identity, metadata);
+  if (spec.has_restore()) {
+    settings[kPreviousJobsSetting] =
+        fmt::format(" {} ", fmt::join(spec.restore().previous_job_ids(), " "));
+  }
 }
 
 Status check_model_identity(const RunOptions& run, const pb::ModelMetadata& metadata,
@@ -237,6 +255,11 @@ Status check_model_identity(const RunOptions& run, const pb::ModelMetadata& meta
   }
   if (run.job_id == metadata.job_id()) return {};
   if (run.job_id != 0) {
+    if (settings.contains(kPreviousJobsSetting) &&
+        settings.at(kPreviousJobsSetting).find(fmt::format(" {} ", run.job_id)) !=
+            std::string::npos) {
+      return {};
+    }
     return make_refusal(fmt::format("is of job {}, not {}", metadata.job_id(), run.job_id));
   }
   ASSIGN_OR_RETURN(const std::string reason, describe_other_input(run, metadata));

@@ -27,6 +27,10 @@ void record_resume_fingerprints(const RunOptions& run,
                                 const std::vector<pb::InputFile>& listed_files,
                                 const pb::Workload& workload, pb::JobSpec& spec);
 
+// Both also serve a snapshot, which has no other part of the identity.
+void store_worker_command(const CommandIdentity& identity, pb::ModelMetadata& metadata);
+bool has_worker_command(const CommandIdentity& identity, const pb::ModelMetadata& metadata);
+
 void store_model_identity(const CommandIdentity& identity, const pb::JobSpec& spec,
                           pb::ModelMetadata& metadata);
 

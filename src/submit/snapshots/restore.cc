@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "models/store/stored_model.h"
 #include "protocol/job_state.h"
 #include "protocol/restored_job.h"
 #include "submit/job_errors.h"
 #include "submit/resume/job_resume.h"
+#include "submit/resume/model_identity.h"
 #include "submit/snapshots/snapshot_files.h"
 #include "submit/snapshots/snapshot_store.h"
 
@@ -56,6 +58,23 @@ Status check_is_restorable(const RunOptions& run, const pb::JobSpec& spec,
   return has_ended ? Status(kOtherJobUnfinished, "that job has ended") : Status();
 }
 
+// Unless the command asks for the old job, or that still exists, the user may have discarded it. A
+// restore must then give the model that a new job would.
+Result<pb::JobSpec> revise_snapshot_spec(const JobCommand& command, const pb::JobSpec& spec,
+                                         const pb::JobSpec* replaced_spec) {
+  const RunOptions& run = command.run;
+  RETURN_IF_ERROR(check_is_restorable(run, spec, replaced_spec));
+  const bool replaces_new_job =
+      replaced_spec == nullptr && !run.restores_snapshot && run.job_id == 0;
+  ASSIGN_OR_RETURN(pb::JobSpec revised_spec,
+                   revise_stored_spec(command, spec, {.requires_current_input = replaces_new_job}));
+  if (!replaces_new_job) return revised_spec;
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
+                   models::read_model_metadata(spec.restore().location()));
+  if (has_worker_command(run.command_identity, metadata)) return revised_spec;
+  return Status(kOtherJobUnfinished, "its command had another --worker-command");
+}
+
 void assign_new_job_id(const pb::JobSpec* replaced_spec, pb::JobSpec& spec) {
   auto& job_ids = *spec.mutable_restore()->mutable_previous_job_ids();
   const auto add_job_id = [&](uint64_t job_id) {
@@ -82,8 +101,7 @@ Result<std::optional<pb::JobSpec>> open_snapshot(const JobCommand& command,
   };
   Result<pb::JobSpec> spec = read_snapshot_job(location, store.get_retry_policy());
   if (!spec.ok()) return skip_if_corrupt(spec.status());
-  const Status status = check_is_restorable(command.run, *spec, replaced_spec);
-  spec = status.ok() ? revise_stored_spec(command, *spec, /*is_sealed=*/false) : status;
+  spec = revise_snapshot_spec(command, *spec, replaced_spec);
   if (spec.status().code() == kOtherJobUnfinished) {
     spdlog::warn("snapshot {} is not of this command's job, and is not used: {}", location,
                  spec.status().message());

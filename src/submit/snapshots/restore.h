@@ -12,6 +12,8 @@ namespace spotps::submit {
 //
 // replaced_spec is the unfinished job that the new one is to replace, or null. Only its snapshots
 // count. Unless the command has --restore, those of a job that its cluster has ended do not.
+// Without replaced_spec, --restore and --job-id, the job must also have the command's current input
+// and --worker-command.
 Result<std::optional<pb::JobSpec>> plan_restore(const JobCommand& command,
                                                 const pb::JobSpec* replaced_spec);
 

@@ -39,6 +39,11 @@ std::optional<SnapshotEntry> parse_name(const std::string& name) {
 
 }  // namespace
 
+bool is_snapshot_directory(const std::string& location) {
+  const std::filesystem::path path(location);
+  return path.parent_path().filename() == kSnapshotsName && parse_name(path.filename());
+}
+
 bool is_snapshot_of_job(const SnapshotEntry& entry, const pb::JobSpec& spec) {
   return entry.job_id == spec.job_id() ||
          std::ranges::count(spec.restore().previous_job_ids(), entry.job_id) > 0;
@@ -46,8 +51,8 @@ bool is_snapshot_of_job(const SnapshotEntry& entry, const pb::JobSpec& spec) {
 
 SnapshotStore::SnapshotStore(const RunOptions& options)
     : is_local_(options.output_url.empty()),
-      location_(
-          object_store::join_location(resolve_links(options.get_output_location()), "snapshots")),
+      location_(object_store::join_location(resolve_links(options.get_output_location()),
+                                            kSnapshotsName)),
       retry_{std::chrono::duration_cast<std::chrono::milliseconds>(options.outage_timeout),
              options.stop_token} {}
 

@@ -10,6 +10,12 @@
 
 namespace spotps::submit {
 
+// The directory of the snapshots in --output.
+inline constexpr const char* kSnapshotsName = "snapshots";
+
+// Judges only by the path.
+bool is_snapshot_directory(const std::string& location);
+
 // A directory OUTPUT/snapshots/NAME.
 struct SnapshotEntry {
   std::string name;

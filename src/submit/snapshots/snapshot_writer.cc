@@ -16,6 +16,7 @@
 #include "submit/export/shard_holders.h"
 #include "submit/publication/job_output.h"
 #include "submit/publication/report.h"
+#include "submit/resume/model_identity.h"
 #include "submit/snapshots/snapshot_files.h"
 #include "submit/snapshots/snapshot_store.h"
 
@@ -182,6 +183,7 @@ class SnapshotWriter {
     ASSIGN_OR_RETURN(const auto tables,
                      export_snapshot_shards(options_, job, *directory, servers_without_storage_));
     contents.all_rows = make_model_metadata(job, workload_, point.totals().training(), tables);
+    store_worker_command(options_.command_identity, contents.all_rows);
     ASSIGN_OR_RETURN(contents.commit_history,
                      fetch_commit_history(options_, client, spec_, point.committed_unit_count(),
                                           /*must_be_complete=*/false));

@@ -13,6 +13,7 @@
 #include "submit/planning/prepare_job.h"
 #include "submit/publication/job_output.h"
 #include "submit/resume/job_command.h"
+#include "submit/snapshots/snapshot_store.h"
 #include "submit/training/warm_start.h"
 
 namespace spotps::submit {
@@ -36,6 +37,14 @@ bool matches_own_model(const RunOptions& options) {
   });
 }
 
+// A snapshot has not passed the quality gate, so a pattern must ask for it. One in the command's
+// own output already has a part of its input.
+bool is_excluded_snapshot(const RunOptions& options, const std::string& directory) {
+  return is_snapshot_directory(directory) &&
+         (options.init_model_pattern.find(std::string(kSnapshotsName) + "/") == std::string::npos ||
+          resolve_links(directory).starts_with(SnapshotStore(options).locate_snapshot("")));
+}
+
 // Returns the matches in reverse name order.
 Result<std::vector<std::string>> list_published_models(const RunOptions& options) {
   const std::string own_manifest = locate_own_manifest(options);
@@ -48,6 +57,7 @@ Result<std::vector<std::string>> list_published_models(const RunOptions& options
       const std::string directory = manifest.location().substr(0, manifest.location().rfind('/'));
       const std::string name = directory.substr(directory.rfind('/') + 1);
       if (name != kPartialModelName && name != kRejectedModelName &&
+          !is_excluded_snapshot(options, directory) &&
           resolve_links(manifest.location()) != own_manifest) {
         models.push_back(directory);
       }
