@@ -5,7 +5,7 @@
 - **Area:** Commit log
 - **Found by:** the [check of lost coordinator disks](../coordinator-disk-check.md)
 - **Test:** `tests/cluster/coordinators/test_unmounted_disks.py::test_job_survives_three_disks_that_return_one_at_a_time`
-- **Known issue:** If all three coordinators start without their disks, they form a new cluster, and `submit` starts the job again. Disks that return one at a time join that cluster; return them together to keep the job.
+- **Known issue:** If all three coordinators start without their disks, they form a new cluster, and `submit` continues from the newest snapshot, if any. Disks that return one at a time join that cluster; return them together to keep every commit.
 
 Release 0.4.0 does the same. Servers that ran throughout exit with "the coordinators have no job". Restarted ones join the new job and keep the old job's files.
 Each returning log is kept as `etcd/retained-member-*`.
