@@ -49,12 +49,15 @@ With at most 16,400 rows in a run, and 14 revocations, which left about 42 worke
 
 ## Where a round goes
 
-One worker's 96 runs had 10,000 rows on average, and took 49 ms to pull, 132 ms to compute and 194 ms from the push to its commit. So the exchange, not the arithmetic, limits the rate.
+One worker's 96 runs had 10,000 rows on average, and took 49 ms to pull, 132 ms to compute and 194 ms from the push to its commit.
 
 - **A push waits for the slowest of all servers.** Their mean latencies were 12 to 108 ms at the same moment, and the slow one changed. Servers used only 1.2 to 1.7 of their 4 cores.
 - **A commit waits for two and a half etcd transactions:** the one in progress, its own, and the [flush](etcd-flushed-writes.md). The log advanced 25 to 29 times a second, so that is about 90 ms.
   Between the loaded servers, TCP's round trip was 2 to 36 ms, typically 8; an fdatasync took 1 to 7 ms.
 - **Coordinators on three machines of their own** cut the workers' wait for commits from 6.5 to 2.7 s in each second, with runs of 8,200 rows. The bytes sent in each second rose by only 1%: that run had 47 workers and a server with a latency of 80 ms.
 
-Fewer rounds would hide the latency, but [cost quality](deep-update-rule.md). Untried: a second log transaction in flight, so that the flush follows at once; a priority for etcd and the coordinator;
-fewer replicas on their machines; a faster ramp; and releasing a run's share of the rows in flight when its commit is accepted.
+**Wrong guess: that the log limits the rate.** A run stops counting as in flight when its commit is accepted, before it is durable. So the log's 90 ms add a third to the real staleness,
+and cost no rate. The rate is the rows in flight over the pull, the computation and the stage: about 0.29 s.
+
+Fewer rounds would hide that, but [cost quality](deep-update-rule.md). Untried: finding what makes one server's stages slow; a faster ramp; an export that does not pass through the submitter;
+and a second log transaction in flight, whose saving could be spent on more rows in flight.
