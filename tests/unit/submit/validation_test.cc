@@ -26,7 +26,7 @@ TEST(ValidationTest, RetainedRowsGiveTheMetricsOfASecondRead) {
   }
   const protocol::Json metrics =
       validate_model(options, workload.model(), model, input)->convert_to_json();
-  EXPECT_EQ(metrics["validation_example_count"], 30000);
+  EXPECT_EQ(metrics["example_count"], 30000);
   input.chunks.clear();
   EXPECT_EQ(validate_model(options, workload.model(), model, input)->convert_to_json(), metrics);
 }
