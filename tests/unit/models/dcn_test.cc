@@ -225,11 +225,13 @@ TEST_F(DcnTest, GradientOfEachPrecisionIsNearThatOfFloat32) {
         SCOPED_TRACE(
             fmt::format("{}, {} rows, {}", precision.name, row_count, settings.ShortDebugString()));
         const Gradient expected(problem, *make_float32_gradient(shape), 1);
-        const Gradient actual(problem, *computer, row_count > 100 ? 1 : 3);
-        EXPECT_NEAR(actual.loss_sum / expected.loss_sum, 1, 0.005);
-        EXPECT_NEAR(computer->get_logits().back(), problem.compute_logit(row_count - 1), 0.05);
-        EXPECT_LT(compute_relative_error(actual.embeddings, expected.embeddings), 0.1);
-        EXPECT_LT(compute_relative_error(actual.parameters, expected.parameters), 0.1);
+        for (const size_t thread_count : {1, 3}) {
+          const Gradient actual(problem, *computer, thread_count);
+          EXPECT_NEAR(actual.loss_sum / expected.loss_sum, 1, 0.005);
+          EXPECT_NEAR(computer->get_logits().back(), problem.compute_logit(row_count - 1), 0.05);
+          EXPECT_LT(compute_relative_error(actual.embeddings, expected.embeddings), 0.1);
+          EXPECT_LT(compute_relative_error(actual.parameters, expected.parameters), 0.1);
+        }
       }
     }
   }
