@@ -96,22 +96,46 @@ def test_new_cluster_restores_from_a_bucket_and_the_old_one_does_not_publish(
     assert not list_snapshot_objects(storage)
 
 
+def restore_beside_paused_cluster(start_spotps, directory, arguments):
+    """Returns the old cluster and its paused submitter, and the new ones. Neither has a worker."""
+    old_cluster = start_cluster(start_spotps, directory / "old")
+    old_worker = old_cluster.start_worker()
+    old_submitter = old_cluster.start_submitter(*arguments, "--work-directory", directory / "work")
+    wait_for_snapshots(old_submitter, 2)
+    old_worker.kill()
+    old_submitter.send_signal(signal.SIGSTOP)
+
+    new_cluster = start_cluster(start_spotps, directory / "new")
+    new_submitter = new_cluster.start_submitter(*arguments)
+    new_cluster.wait_for_phase("running")
+    assert "restores snapshot" in new_submitter.read_log()
+    return old_cluster, old_submitter, new_cluster, new_submitter
+
+
+# The load can end before the submitter is paused.
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/old-submitter-removes-snapshot-in-use.md")
+def test_old_cluster_returns_during_the_load_of_its_snapshot(start_spotps, storage, tmp_path):
+    old_cluster, old_submitter, new_cluster, new_submitter = \
+        restore_beside_paused_cluster(start_spotps, tmp_path, make_bucket_job(tmp_path))
+    new_submitter.send_signal(signal.SIGSTOP)
+    old_submitter.send_signal(signal.SIGCONT)
+    old_worker = old_cluster.start_worker()
+    wait_for_snapshots(old_submitter, 3)
+    old_worker.kill()
+    new_submitter.send_signal(signal.SIGCONT)
+    new_cluster.start_worker()
+    assert new_submitter.wait_for_exit() == 0
+
+
 @pytest.mark.parametrize("has_head_start", [True, False])
 def test_old_cluster_returns_while_the_restored_job_runs(start_spotps, storage, tmp_path,
                                                          has_head_start):
     """Both write snapshots to one output. With has_head_start, the old one publishes first."""
     arguments = make_bucket_job(tmp_path)
-    old_cluster = start_cluster(start_spotps, tmp_path / "old")
-    old_worker = old_cluster.start_worker()
-    old_submitter = old_cluster.start_submitter(*arguments, "--work-directory", tmp_path / "work")
-    wait_for_snapshots(old_submitter, 2)
-    old_worker.kill()
-    old_submitter.send_signal(signal.SIGSTOP)
-
-    new_cluster = start_cluster(start_spotps, tmp_path / "new")
-    new_submitter = new_cluster.start_submitter(*arguments)
-    new_cluster.wait_for_phase("running")
-    assert "restores snapshot" in new_submitter.read_log()
+    old_cluster, old_submitter, new_cluster, new_submitter = \
+        restore_beside_paused_cluster(start_spotps, tmp_path, arguments)
+    wait_until(lambda: new_cluster.get_status()["min_clock"] >= 0, "the load")
     old_submitter.send_signal(signal.SIGCONT)
     old_cluster.start_worker()
     if has_head_start:
