@@ -47,3 +47,5 @@ the resume, while other tests shared those cores. With the present threshold and
 and its checkpoints had just started when the 60 MiB of that restart had been read.
 
 **Fix:** a restart [skips the part of each segment](../incremental-checkpoints.md#interrupted-replays) that the checkpoints cover.
+
+After the fix, one of three runs of `large_updates` on an overloaded machine [still stalled for 12.1 s](../independent-check-of-0.5.0.md#finds), over three starts.

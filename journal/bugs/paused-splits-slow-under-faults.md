@@ -51,3 +51,5 @@ One further run never paused its first job, which had read an object before the 
 
 **Cost:** up to two more reads of an aborted run's assignment, 20 ms before a scan that takes other rows along, and no
 assignment in the first 0.5 s after a failover. A job with splits logs up to 50 counter records a second instead of one.
+
+At commit 01325cc6, one run of the bound 1 beside three other clusters on six cores had a reassignment of 16.1 s, and its oldest unit waited 33.2 s. Its values were right.
