@@ -31,7 +31,7 @@ Its hello had been accepted, and the size fits a `ServerReport`.
 |---|---|
 | Two builds gave a field two types | No: the definitions of `Message`, `ServerHello`, `ServerReport` and their parts had been the same in every commit of that branch for 50 minutes. |
 | A string was not UTF-8 | No: Protobuf logs that on both sides, and neither log has it. |
-| An uninitialized `bool`, or a use after free | Valgrind found neither in three started and three restarted servers, which were too slow to finish the recovery. |
+| An uninitialized `bool`, or a use after free | Valgrind found neither in three started and three restarted servers, which were too slow to finish the recovery. AddressSanitizer and UBSan reported nothing in 67 restarts of all three servers, with smaller units. |
 | A race | No recurrence in 24 runs of the test, or in 197 restarts of all three servers under `MALLOC_PERTURB_`. |
 | Object files of two commits in one binary | Possible, since a rebase had just changed `ServerOptions`; the binary no longer exists. |
 
