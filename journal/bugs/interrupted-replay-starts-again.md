@@ -1,10 +1,11 @@
 # Nothing commits while all servers are killed more often than they can replay their WAL
 
-- **Status:** fixed
+- **Status:** partly fixed
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** `large_updates` of `tools/check-history`
 - **Test:** `tests/cluster/servers/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate`
+- **Known issue:** If all servers of an overloaded machine are killed every few seconds, their replays accumulate, but commits once stopped for 12 s.
 
 The scenario kills all four servers every 4.1 s. At 6a26d0f6, three concurrent clusters on 5 cores of an overloaded machine all missed its limit of 10 s:
 after the resume, the clock stood still for as long as the kills lasted, up to 105 s. Alone on 9 shared cores, two bounds passed and one stalled for 10.1 s,
