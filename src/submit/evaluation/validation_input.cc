@@ -56,7 +56,7 @@ Status retain_rows(const RunOptions& options, ValidationInput& input) {
   const double word_count =
       manifest.mean_feature_count() *
           (1 + int{manifest.has_values()} + int{input.reader_options.includes_fields}) +
-      3 + manifest.schema().kept_columns_size() * sizeof(std::string) / sizeof(uint32_t);
+      3 + manifest.schema().kept_columns_size() * double{sizeof(std::string)} / sizeof(uint32_t);
   if (manifest.estimated_row_count() * word_count * sizeof(uint32_t) > max_byte_count ||
       input.keys.get_key_count() > UINT32_MAX) {
     return {};

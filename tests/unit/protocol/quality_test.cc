@@ -90,7 +90,7 @@ TEST(QualityTest, SampleHasABoundedSize) {
     int sampled_count = 0;
     for (uint64_t index = 0; index < unit_count; ++index)
       sampled_count += is_quality_sampled(index, unit_count);
-    EXPECT_NEAR(sampled_count, std::min<double>(unit_count, 512), unit_count / 1000);
+    EXPECT_NEAR(sampled_count, std::min<double>(unit_count, 512), unit_count / 1000.0);
   }
 }
 
