@@ -8,18 +8,17 @@ namespace spotps::server {
 namespace {
 
 constexpr uint64_t kMinSegmentBytes = uint64_t{1} << 20;
-// Both are multiples of ServerOptions::checkpoint_wal_bytes. See
-// journal/incremental-checkpoints.md.
-constexpr double kMinReplayMultiple = 0.25;
-constexpr double kMaxReplayMultiple = 16;
+// Both scale ServerOptions::checkpoint_wal_bytes. See journal/incremental-checkpoints.md.
+constexpr uint64_t kMinReplayDivisor = 4;
+constexpr uint64_t kMaxReplayMultiple = 16;
 
 // Returns the size of the WAL from which checkpoints of cost_bytes are worthwhile. They add at most
-// a quarter to the WAL's writes, unless its replay would take too long, and never more than it.
+// an eighth to the WAL's writes while its replay is short, then a quarter, unless the replay
+// would take too long, and never more than it.
 uint64_t compute_preferred_bytes(const ServerOptions& options, uint64_t cost_bytes) {
-  const auto unit_bytes = static_cast<double>(options.checkpoint_wal_bytes);
-  return std::max(cost_bytes,
-                  std::clamp(4 * cost_bytes, static_cast<uint64_t>(kMinReplayMultiple * unit_bytes),
-                             static_cast<uint64_t>(kMaxReplayMultiple * unit_bytes)));
+  const uint64_t unit_bytes = options.checkpoint_wal_bytes;
+  return std::max({unit_bytes / kMinReplayDivisor, std::min(8 * cost_bytes, unit_bytes),
+                   std::min(4 * cost_bytes, kMaxReplayMultiple * unit_bytes), cost_bytes});
 }
 
 }  // namespace

@@ -44,6 +44,8 @@ TEST(WalLimitsTest, TheCycleFollowsTheCostOfCheckpointsAndBoundsTheReplay) {
            kMebibyte;
   };
   EXPECT_EQ(compute_cycle_mebibytes(1), 192);
+  EXPECT_EQ(compute_cycle_mebibytes(32), 384);
+  EXPECT_EQ(compute_cycle_mebibytes(90), 768);
   EXPECT_EQ(compute_cycle_mebibytes(1000), 6000);
   EXPECT_EQ(compute_cycle_mebibytes(5000), 12'288);
   EXPECT_EQ(compute_cycle_mebibytes(20'000), 30'000);
