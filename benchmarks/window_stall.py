@@ -56,6 +56,7 @@ def main() -> None:
     parser = make_parser(__doc__, "for the job's files", worker_count=8, server_count=3)
     parser.add_argument("--weights", type=float, default=2e7)
     parser.add_argument("--optimizer", default="muon")
+    parser.add_argument("--clocks", type=int, default=12)
     parser.add_argument("--times-path", help=argparse.SUPPRESS)
     arguments, train_arguments = parser.parse_known_args()
     if arguments.times_path:
@@ -65,7 +66,8 @@ def main() -> None:
         times_path = Path(directory, "times")
         command = [sys.executable, "-m", "benchmarks.window_stall",
                    f"--weights={arguments.weights}", f"--times-path={times_path}"]
-        run_command(SPOTPS_BINARY, "train", "--model=custom", "--no-in-flight-limit", "--clocks=12",
+        run_command(SPOTPS_BINARY, "train", "--model=custom", "--no-in-flight-limit",
+                    f"--clocks={arguments.clocks}",
                     f"--table=dense:float32:{DENSE_DIMENSION}:{arguments.optimizer}",
                     f"--table=small:float32:{SMALL_SHAPE[1]}:adagrad",
                     f"--partitions={PARTITION_COUNT}", f"--workers={arguments.workers}",
