@@ -70,6 +70,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Singletons and small value formats](singletons.md)
 - [Sending to both replicas against forwarding from one](forwarding.md)
 - [Pull + push against ps-lite](pull-push.md)
+- [Did the deep model slow `lr` and `fm`?](small-rows-after-the-deep-model.md)
 - [Credentials from one command](credentials.md)
 - [TLS handshakes on the event loop collapse a mass join](tls-handshake-storm.md)
 

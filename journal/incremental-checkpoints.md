@@ -59,7 +59,7 @@ A 300 s job with 3 billion examples and about 220 WAL bytes for each writes 27 G
 
 A restart within seconds and checkpoints of a few percent exclude each other there. We chose the writes, because every job pays for them, while a replay
 delays nothing: its disk counts as a copy, and the other replicas serve the pulls. The replay is bounded at 12 GiB unless a checkpoint is larger than 8, and
-`--checkpoint-interval-ms` moves the trade-off. A small table now has a cycle of 192 MiB instead of 768, which shortens its restarts.
+`--checkpoint-interval-ms` moves the trade-off. A table below 16 MiB now has a cycle of 192 MiB instead of 768, which shortens its restarts. [Larger ones lost throughput](small-rows-after-the-deep-model.md) by that.
 
 ## Interrupted replays
 

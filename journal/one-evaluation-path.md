@@ -74,4 +74,4 @@ The log-loss differed by under 1e-9.
 Kept columns bypass the vectorized Criteo parser, which probably explains the factor of three. That was not optimized.
 
 In a pass of `lr` over 10M rows, which measured 2M of them, `perf` found 1.5% of all processes' samples in the progressive figures. That cost
-does not grow with the job. Three alternating runs took 6% to 10% longer than a build from before this change, which also lacked other changes; the rest is unexplained.
+does not grow with the job. Three alternating runs took 6% to 10% longer than a build from before this change, which also lacked other changes; [an idle machine shows 5%](small-rows-after-the-deep-model.md).

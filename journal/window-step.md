@@ -109,7 +109,10 @@ A server now queues only as many as it has threads. `benchmarks/window_stall` wi
 | That, with few parts queued | 17, 31, 24 | 35, 73, 46 | 46, 151, 64 | 68, 438, 128 |
 | One dense row, so no long step (one run) | 15 | 22 | 41 | 54 |
 
-Pulls now hardly notice a step. **The 50 ms for commits remain unshown:** this machine misses them without a step too. The 438 ms came from a slow push, whose cause we did not find.
+Pulls now hardly notice a step. This machine misses the 50 ms for commits without a step too. The 438 ms came from a slow push, whose cause we did not find.
+
+**An idle machine with 32 cores meets the 50 ms.** In two runs of `benchmarks/window_stall --clocks=8`, the longest time between commits was 34.9 and 42.7 ms (p99 12.6 and 13.2),
+the longest push 45.8 and 46.6 ms, and the longest pull 15.7 and 21.0 ms.
 
 ## What failed
 
