@@ -88,5 +88,5 @@ An update that one server cannot receive even alone pauses the job, with its siz
 The additional messages exposed an older fault in simulation seed 7079, whose network resets connections at random messages. A unit lost its worker's connection eight times, and
 the job paused with "it may crash the worker". A process that reconnects has not crashed, so its losses are now withdrawn.
 
-`test_small_servers_let_all_workers_compute_at_once` failed once on an overloaded machine, with 14 of 16 units computing and no update waiting. Its first units took milliseconds, so the next were overdue at once;
-eight further runs each had three or four backups. A worker that runs a backup adds no unit to the count. The first units now take 2 s; the assertion and its timeout are unchanged.
+`test_small_servers_let_all_workers_compute_at_once` failed once on an overloaded machine, with 14 of 16 units computing and no update waiting. Its first units took milliseconds, so the next soon counted as late;
+eight further runs each had three or four backups. A worker that runs a backup adds no unit to the count. The first units now take 7 s, so no backup is due within the timeout. The assertion is unchanged, and a reviewer found it as strict.

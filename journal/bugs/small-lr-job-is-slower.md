@@ -5,4 +5,6 @@
 - **Area:** Built-in models
 - **Found by:** [timing against `abe5ed8d`](../small-rows-after-the-deep-model.md)
 - **Test:** none; speed is measured by benchmarks
-- **Known issue:** `lr` on 10M rows takes about 5% longer than before progressive metrics and the deep model's data path were added. It has not been timed against 0.4.0 since.
+- **Known issue:** `lr` on 10M rows takes about 5% longer than before progressive metrics and the deep model's data path were added. The main job is as fast as in 0.4.0.
+
+In seven alternating runs of `benchmarks/main_job` on 32 idle EPYC cores, `28370695` had 10.2M examples/s (9.0-10.7), and 0.4.0 had 10.1M (9.1-10.6).

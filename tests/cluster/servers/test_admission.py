@@ -152,7 +152,7 @@ def test_small_servers_let_all_workers_compute_at_once(start_process, tmp_path):
     """The first units are long, so that the next ones get no backups while workers still push."""
     statement = (f"unit.clock and pathlib.Path('{tmp_path}', "
                  "f'computing-{unit.clock}-{unit.partition}').touch(); "
-                 "time.sleep(60 if unit.clock else 2)")
+                 "time.sleep(60 if unit.clock else 7)")
     group = start_rewriting_job(start_process, tmp_path, memory_mebibytes=400, worker_count=16,
                                 key_count=40_000, clock_count=4, statement=statement)
     wait_until(lambda: list(tmp_path.glob("computing-*")), "a unit of clock 1")
