@@ -33,3 +33,8 @@ That is 20 minutes, without a margin. An earlier run took 1,367 s, with other te
 | A compiler cache; a nightly tier; lint of changed files only | Not used. The first gains nothing on a new machine, and the others drop checks from a run. |
 
 We had guessed that the cluster tests were the limit. With their waiting overlapped, it is the simulated fleets of `scheduler_test` and `degraded_machine_test` under the sanitizers.
+
+## Two races in tests
+
+Each failed once in a full run, and now waits for the state that it meant to test; no assertion changed. One revoked a learner's record before its coordinator had written it, which
+the coordinator rightly answered by joining again. The other asked whether fewer workers would do, apparently while only one of four had joined.

@@ -453,6 +453,8 @@ def test_revoked_learner_never_registers_although_it_is_promoted(group, tmp_path
     group.write_keys(1)
     group.start(0)
     learner_id = wait_until(find_learner_id, "member 0 is being replaced")
+    wait_until(lambda: read_values(group, 1, key) == [f"joining {learner_id}".encode()],
+               "the learner's record")
     wait_until(lambda: group.run_etcdctl(1, "put", key, f"joining {learner_id} revoked"))
     block_path.unlink()
     assert group.wait_for_voters()[0] != learner_id

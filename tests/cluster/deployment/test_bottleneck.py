@@ -115,7 +115,8 @@ def test_page_names_the_bottleneck(page, job, inject_fault, bottleneck, advice):
 def test_status_names_the_limit_that_leaves_workers_idle(start_train, arguments, bottleneck):
     train = start_train("--data", "synthetic:rows=1e7", "--unit-size", 256, "--workers", 4,
                         "--compute-time-ms", 1000, *arguments)
-    status = train.wait_for_status(lambda status: status["bottleneck"] == bottleneck)
+    status = train.wait_for_status(
+        lambda status: status["bottleneck"] == bottleneck and status["worker_count"] == 4)
     assert "Fewer workers would do" in status["advice"]
     assert status["seconds_left"] is None
 
