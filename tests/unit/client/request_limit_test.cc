@@ -1,3 +1,6 @@
+#include <cstring>
+
+#include "protocol/slice.h"
 #include "unit/client/session_fixture.h"
 
 namespace spotps::client {
@@ -29,8 +32,11 @@ TEST_F(RequestLimitTest, LargePullsTakeTurns) {
 }
 
 TEST_F(RequestLimitTest, LargePushesTakeTurns) {
-  const base::Buffer slice(net::kMaxFramePayloadBytes / 2 + 1);
-  std::ranges::fill(slice.span(), std::byte{0});
+  const base::Buffer values(net::kMaxFramePayloadBytes / 2);
+  std::memset(values.data(), 0, values.size());
+  const uint64_t keys[] = {1};
+  const base::Buffer slice =
+      protocol::encode_slice(0, 0, protocol::Operation::kUpdate, keys, values.span());
   for (const protocol::AttemptId attempt_id : {1, 2, 3}) {
     start_attempt(attempt_id);
     session_.push(attempt_id, {slice}, {},
