@@ -103,6 +103,7 @@ class SparseModule(TableModule):
     def buffer_updates(self, unit: Unit) -> None:
         rows = self._get_unit_rows()
         if rows.parameter.grad is None:
+            rows.warn_of_missed_lookups()
             for lookup in self._lookups:
                 self._buffer_lookup(unit, lookup, functools.partial(renew_rows, unit),
                                     np.empty((len(lookup.keys), 0)))

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import threading
+import warnings
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -58,6 +59,8 @@ class UnitRows:
         self._sorted_index: tuple[Keys, NDArray[np.int64]] | None = None  # Keys and their rows.
         self._table = table
         self._is_closed = False
+        self._has_earlier_lookups = False  # From before a growth.
+        self._has_accumulated = False
         self._lock = threading.RLock()  # Accumulators do not exclude each other.
         self._accumulator: Any = None
         self._chain_end: torch.Tensor | None = None  # The source of the next SelectRows.
@@ -71,6 +74,13 @@ class UnitRows:
     def close(self) -> None:
         self._is_closed = True
         self._accumulator = self._chain_end = None
+
+    def warn_of_missed_lookups(self) -> None:
+        """Call it at the unit's end. A pass that missed all lookups looks like no pass at all."""
+        if self._has_earlier_lookups and not self._has_accumulated:
+            warnings.warn(f"no backward pass reached table {self._table!r}, whose parameter has "
+                          "grown between lookups; backward(inputs=...) misses the earlier ones, so "
+                          "call backward() without inputs, or look up all IDs in one call")
 
     def read_rows(self, keys: Keys, pull_rows: Callable[[Keys], Values]) -> torch.Tensor:
         """Returns the rows of keys without a gradient, and adds none to the parameter."""
@@ -140,6 +150,7 @@ class UnitRows:
     def _grow_parameter(self, row_count: int) -> None:
         self._view_parameter()  # A penalty may have used the parameter before any lookup.
         self._replace_values(pad_rows(self.parameter, row_count))
+        self._has_earlier_lookups |= len(self.keys) > 0
         if self.parameter.grad is not None:
             self.parameter.grad.data = pad_rows(self.parameter.grad, row_count)
 
@@ -160,6 +171,7 @@ class UnitRows:
             raise Error(f"backward() reaches rows of table {self._table!r} after their train_unit "
                         "has ended; call it inside that block")
         self._lock.acquire()
+        self._has_accumulated = True
         self._chain_end = None  # Later passes need not traverse the lookups of this one.
         if gradients[0] is not None and len(gradients[0]) < len(self.parameter):
             gradients[0].data = pad_rows(gradients[0], len(self.parameter))

@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import random
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -280,6 +281,26 @@ def test_selected_inputs_get_the_gradient_of_a_lookup_before_growth(tmp_path, fe
             loss.backward(inputs=[network.table_rows])
 
     assert run_unit(network, tmp_path / "out", process_unit)["rows"].lookup([0]) == 1
+
+
+def test_pass_that_misses_all_lookups_gives_a_warning(tmp_path, few_spare_rows):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def process_unit(unit):
+        with pytest.warns(UserWarning, match="no backward pass reached table 'rows'"):
+            with spotps_torch.train_unit(network, unit):
+                loss = network(IDS[:2]).sum()
+                network(IDS)
+                loss.backward(inputs=[network.table_rows])
+        with warnings.catch_warnings():
+            warnings.simplefilter("error", UserWarning)
+            with spotps_torch.train_unit(network, unit):
+                network(IDS)
+            with spotps_torch.train_unit(network, unit):
+                (network(IDS[:2]).sum() + network(IDS).sum()).backward()
+                network.table_rows.grad = None
+
+    run_unit(network, tmp_path / "out", process_unit)
 
 
 def test_lookups_read_the_parameter(tmp_path):
