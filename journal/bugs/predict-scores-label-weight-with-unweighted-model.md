@@ -1,11 +1,10 @@
 # `predict` scores `LABEL:WEIGHT` as a feature if the model was trained without weights
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** the tester of the clients
 - **Test:** `tests/cluster/input/test_label_weights.py::test_weights_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_without_evidence_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_of_one_label_are_no_features_for_a_model_without_weights`, `tests/cluster/input/test_label_weights.py::test_weights_of_one_label_are_no_features_for_a_released_model`
-- **Known issue:** For a model without weights from before 0.5.0, `predict` scores `label:weight` as a feature if a file's first 16 KiB have only one label or one weight. Pass `--weight-column label`.
 
 1,261 of 5,000 predictions were wrong, because `1:3` was read as the feature 1. [The detection](predict-libsvm-weights.md) ran only for a model with weights.
 
@@ -25,5 +24,7 @@ readings have different predictions is refused, wherever it lies.
 
 **Cost in 0.5.0:** sparse unlabeled rows whose first 16 KiB all start with the index 0 or 1, such as the single row `1:1 5:1`, need `--unlabeled`.
 
-**Open:** a released model lacks the count until a warm start. For it, `1:3 2:1` as a dense row and as a click of weight 3 are the same bytes beside the same model. A refusal
-would stop the dense files that its release scores correctly, so it keeps that release's reading.
+**Released models** lack the count until a warm start. For them, `1:3 2:1` as a dense row and as a click of weight 3 are the same bytes beside the same model. They first kept their release's
+reading, and so the wrong answer. They now follow the same rule with a count of 0, which deleted their branch and its heuristic (`has_one_index_1`). So does `read_examples` without a model.
+
+**Cost:** with such a model, or none, unlabeled rows that all start with the index 0 or 1 need `--unlabeled`. Labeled rows, and files in which some row starts with another index, need nothing.

@@ -60,11 +60,23 @@ struct SampleTotals {
   double weight_sum = 0;
   LabelGroupingTest grouping_test;
   uint32_t field_count = 0;
-  uint32_t min_label_index_count = UINT32_MAX;
+  std::optional<pb::LabelIndexCount> min_label_index_count;
   bool has_values = false;
   bool lacks_fields = false;
   FieldCoverage coverage;
 };
+
+void update_min_label_index_count(std::span<const uint64_t> row_keys,
+                                  std::optional<pb::LabelIndexCount>& minimum) {
+  pb::LabelIndexCount count;
+  count.set_index_0(std::ranges::count(row_keys, 0U));
+  count.set_index_1(std::ranges::count(row_keys, 1U));
+  count.set_total(count.index_0() + count.index_1());
+  if (!minimum) minimum = count;
+  minimum->set_index_0(std::min(minimum->index_0(), count.index_0()));
+  minimum->set_index_1(std::min(minimum->index_1(), count.index_1()));
+  minimum->set_total(std::min(minimum->total(), count.total()));
+}
 
 uint32_t count_schema_fields(const pb::InputSchema& schema) {
   return schema.format() == pb::FORMAT_DETECT ? 0 : list_field_names(schema).size();
@@ -95,11 +107,9 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest,
       totals.label_sum += weight * batch.labels[row];
       totals.weight_sum += weight;
       totals.grouping_test.add_label(batch.labels[row]);
-      totals.min_label_index_count =
-          std::min<uint32_t>(totals.min_label_index_count,
-                             std::count_if(batch.keys.begin() + batch.row_offsets[row],
-                                           batch.keys.begin() + batch.row_offsets[row + 1],
-                                           [](uint64_t key) { return key <= 1; }));
+      update_min_label_index_count(std::span(batch.keys.data() + batch.row_offsets[row],
+                                             batch.keys.data() + batch.row_offsets[row + 1]),
+                                   totals.min_label_index_count);
     }
     return Status();
   };
@@ -149,8 +159,8 @@ Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
     manifest.set_field_count(
         std::max({1U, totals.field_count, count_schema_fields(manifest.schema())}));
   manifest.set_has_values(totals.has_values);
-  if (manifest.schema().format() == pb::FORMAT_LIBSVM) {
-    manifest.set_min_label_index_count(totals.min_label_index_count);
+  if (manifest.schema().format() == pb::FORMAT_LIBSVM && totals.min_label_index_count) {
+    *manifest.mutable_min_label_index_count() = *totals.min_label_index_count;
   }
   return totals.coverage;
 }

@@ -102,17 +102,15 @@ bool contradicts_first_feature(const Tokens& tokens, const pb::InputSchema& sche
 }
 
 // Whether the row has the indexes 0 and 1 as often as every training row only with its first token.
-bool needs_first_feature(const Tokens& tokens, const pb::InputSchema& schema) {
-  const auto has_label_index = [](std::string_view token) {
-    return parse_feature_index(get_head(token)).value_or(UINT64_MAX) <= 1;
+bool needs_first_feature(const pb::LabelIndexCount& minimum, const Tokens& tokens) {
+  const auto count_index = [&](uint64_t index) {
+    return absl::c_count_if(std::span(tokens).subspan(1), [&](std::string_view token) {
+      return parse_feature_index(get_head(token)) == index;
+    });
   };
-  return absl::c_count_if(std::span(tokens).subspan(1), has_label_index) <
-         schema.min_label_index_count();
-}
-
-// With labels, exactly the non-clicks of such rows would have the feature 1.
-bool has_one_index_1(const Tokens& tokens) {
-  return std::ranges::count(tokens, "1", get_head) == 1;
+  const bool starts_with_0 = parse_feature_index(get_head(tokens[0])) == 0U;
+  return count_index(0) + count_index(1) < minimum.total() ||
+         (starts_with_0 ? count_index(0) < minimum.index_0() : count_index(1) < minimum.index_1());
 }
 
 // Returns whether rows that need no labels start with LABEL:WEIGHT, which also has the form of a
@@ -130,14 +128,12 @@ Result<pb::RowStart> resolve_row_start(const std::vector<Tokens>& rows,
   if (!absl::c_all_of(rows, std::bind_front(may_start_with_label, label_type))) return kFeature;
   if (!absl::c_all_of(rows, std::bind_front(may_start_with_feature, syntax))) return kLabel;
   const bool has_inferred_weights = infer_label_weights(rows, label_type);
-  if (!has_weights && schema.has_min_label_index_count()) {
+  if (!has_weights) {
     if (absl::c_all_of(rows,
-                       [&](const Tokens& tokens) { return needs_first_feature(tokens, schema); })) {
+                       std::bind_front(needs_first_feature, schema.min_label_index_count()))) {
       return kFeature;
     }
     if (!has_inferred_weights) return pb::ROW_START_UNDECLARED;
-  } else if (!has_weights && (!has_inferred_weights || absl::c_all_of(rows, has_one_index_1))) {
-    return kFeature;  // As the release that trained the model does.
   }
   // Without its first token, such a row has the same prediction, or no longer repeats an index.
   const auto has_redundant_start = [&](const Tokens& tokens) {

@@ -7,7 +7,7 @@ pb::InputSchema get_model_schema(const pb::Workload& workload) {
   const pb::Manifest& manifest = workload.manifest();
   pb::InputSchema schema = manifest.has_synthetic() ? pb::InputSchema() : manifest.schema();
   if (manifest.has_min_label_index_count()) {
-    schema.set_min_label_index_count(manifest.min_label_index_count());
+    *schema.mutable_min_label_index_count() = manifest.min_label_index_count();
   }
   return schema;
 }

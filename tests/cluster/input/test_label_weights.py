@@ -182,8 +182,6 @@ def test_weights_of_one_label_are_no_features_for_a_model_without_weights(tmp_pa
     assert "may be LABEL:WEIGHT" in actual.stderr or actual.stdout == expected.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/predict-scores-label-weight-with-unweighted-model.md")
 def test_weights_of_one_label_are_no_features_for_a_released_model(tmp_path):
     model = train_on_text(tmp_path, "1 1:1\n0 0:1\n0 2:1\n" * 500)
     metadata = json.loads((model / "model.json").read_text())
@@ -193,10 +191,14 @@ def test_weights_of_one_label_are_no_features_for_a_released_model(tmp_path):
         run_spotps("predict", "--model", model, "--data", write_rows(tmp_path / "score.svm", rows),
                    check=False) for rows in (["0:3 2:1", "0:2 2:1"], ["0 2:1"] * 2))
     assert "may be LABEL:WEIGHT" in actual.stderr or actual.stdout == expected.stdout
+    arguments = ["predict", "--model", model, "--data", tmp_path / "score.svm"]
+    write_rows(tmp_path / "score.svm", ["0:3 2:1", "0:2 2:1"])
+    assert run_spotps(*arguments, "--weight-column=label").stdout == expected.stdout
+    unlabeled = run_spotps(*arguments, "--unlabeled")
+    write_rows(tmp_path / "score.svm", ["0 0:3 2:1", "0 0:2 2:1"])
+    assert unlabeled.stdout == run_spotps(*arguments).stdout != expected.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/constant-first-index-0-is-refused.md")
 def test_first_index_0_of_every_training_row_needs_no_option_beside_a_sparse_index_1(tmp_path):
     rows = [f"0:0.{index % 9 + 1} {1 + index % 2}:1" for index in range(1000)]
     model = train_on_text(tmp_path, "".join(f"{int(index % 4 == 1)} {row}\n"

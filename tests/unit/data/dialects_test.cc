@@ -288,7 +288,10 @@ TEST_F(DialectTest, ALeadingFeatureIsNotTakenForAWeightedLabel) {
   EXPECT_THAT(get_text_error(text),
               AllOf(HasSubstr(":1: label is"), HasSubstr("--weight-column label")));
   options_.label_type = pb::LABEL_IGNORED;
+  EXPECT_THAT(get_text_error(text), HasSubstr("--unlabeled"));
+  options_.schema.set_row_start(pb::ROW_START_FEATURE);
   EXPECT_THAT(read_text(text).at(0).keys, ElementsAre(1, 3));
+  options_.schema.clear_row_start();
   options_.schema.set_weight_column("label");
   EXPECT_THAT(read_text(text).at(0).keys, ElementsAre(3));
 }
