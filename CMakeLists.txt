@@ -31,8 +31,8 @@ find_package(Threads REQUIRED)
 
 include(cmake/spotps_library.cmake)
 
-foreach(component base net protocol rpc object_store data table etcd client models server migration
-                  coordinator submit dashboard cli)
+foreach(component base net protocol rpc object_store data input table etcd client models server
+                  migration coordinator submit dashboard cli)
   add_subdirectory(src/${component})
 endforeach()
 add_subdirectory(python)

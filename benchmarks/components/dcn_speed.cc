@@ -126,7 +126,7 @@ Status run_benchmark(const std::string& row_count, size_t thread_count, std::str
       submit::plan_job({.model = "dcn", .input = {.locations = {"synthetic:rows=" + row_count}}},
                        ""));
   ASSIGN_OR_RETURN(const pb::Workload workload, parse_workload(spec.workload()));
-  const std::unique_ptr<RunBuilder> builder = make_run_builder(workload);
+  const std::unique_ptr<input::RunBuilder> builder = make_run_builder(workload);
   builder->start_run(0);
   RETURN_IF_ERROR(data::make_example_reader(workload.manifest())
                       ->read_range(0, workload.manifest().position_count(),
@@ -134,7 +134,7 @@ Status run_benchmark(const std::string& row_count, size_t thread_count, std::str
                                      builder->append_batch(batch);
                                      return Status();
                                    }));
-  ASSIGN_OR_RETURN(const PreparedRun prepared_run, builder->finish_run({0, 1}));
+  ASSIGN_OR_RETURN(const input::PreparedRun prepared_run, builder->finish_run({0, 1}));
   const Run& run = *static_cast<const Run*>(prepared_run.examples.get());
   compare_precisions(Shape(workload.model().dcn()), run, thread_count, name);
   return {};

@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/unit/models/input_pipeline_test.cc`: `UrgentUnitsArePreparedWhileOlderRunsFillTheMemory`
+- **Test:** `tests/unit/input/input_pipeline_test.cc`: `UrgentUnitsArePreparedWhileOlderRunsFillTheMemory`
 
 The coordinator would have granted the aborted run first, but the worker's pipeline gave every thread and all
 memory to its oldest units, and the run waited over 26 s. An assignment now says how many of its first units are

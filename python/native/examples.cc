@@ -83,7 +83,7 @@ class InputReader {
   const pb::Manifest manifest_;
   std::unique_ptr<data::ExampleReader> reader_;
   models::ExamplesBuilder builder_;
-  models::PositionRange range_;
+  data::PositionRange range_;
 };
 
 // Python gets copies, because the native code relies on the offsets and indexes.

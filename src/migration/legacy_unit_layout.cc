@@ -16,7 +16,7 @@ LegacyUnitLocator::LegacyUnitLocator(pb::UnitLayout layout, uint64_t position_co
     : layout_(std::move(layout)),
       partition_count_(partition_count),
       clock_count_(clock_count),
-      epoch_length_(models::get_epoch_length(layout_, position_count)),
+      epoch_length_(input::get_epoch_length(layout_, position_count)),
       order_(layout_, position_count) {}
 
 uint64_t LegacyUnitLocator::get_clock_offset(int64_t clock) const {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "models/unit_layout.h"
+#include "input/unit_layout.h"
 #include "protocol/interval_set.h"
 
 namespace spotps::migration {
@@ -35,7 +35,7 @@ class LegacyUnitLocator {
   uint32_t partition_count_;
   int64_t clock_count_;
   uint64_t epoch_length_;
-  models::WorkOrder order_;
+  input::WorkOrder order_;
 };
 
 }  // namespace spotps::migration

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "input/run_builder.h"
 #include "migration/legacy_update_rule.h"
 #include "migration/unit_conversion.h"
-#include "models/run_builder.h"
 #include "models/workload.h"
 #include "protocol/spec_version.h"
 
@@ -26,7 +26,7 @@ void enable_runs(const pb::Manifest& manifest, pb::JobSpec& spec) {
     return;
   }
   const double row_count =
-      std::min(kMaxRunRowCount, models::kMaxRunEntryCount / (manifest.mean_feature_count() + 1));
+      std::min(kMaxRunRowCount, input::kMaxRunEntryCount / (manifest.mean_feature_count() + 1));
   spec.mutable_scheduling()->set_max_run_length(row_count / get_unit_row_count(spec));
 }
 

@@ -79,7 +79,7 @@ pb::UnitLayout divide_ranges(std::vector<PositionRange> ranges, bool is_shuffled
     layout.set_shuffle_block_size(1 + length / (open_units.size() * kShuffledBlocksPerUnit + 1));
     layout.set_shuffled_split_count(split_count);
     layout.set_stripe_count(kStripeCount);
-    length = models::get_epoch_length(layout, length);
+    length = input::get_epoch_length(layout, length);
   }
   uint64_t next_unit = 0;
   for (uint64_t split = 0; split < split_count; ++split) {

@@ -1,7 +1,7 @@
 # oneDNN is loaded at run time; see dcn/onednn_library.h.
 find_path(DNNL_INCLUDE_DIRECTORY dnnl.h REQUIRED)
 find_package(Eigen3 REQUIRED NO_MODULE)
-spotps_add_library(models spotps_client spotps_table spotps_data nlohmann_json::nlohmann_json
+spotps_add_library(models spotps_client spotps_table spotps_input nlohmann_json::nlohmann_json
                    OpenSSL::Crypto)
 target_link_libraries(spotps_models PRIVATE Eigen3::Eigen)
 target_include_directories(spotps_models SYSTEM PUBLIC ${DNNL_INCLUDE_DIRECTORY})

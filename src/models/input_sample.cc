@@ -13,15 +13,16 @@ constexpr double kMaxFeaturesPerProbe = 1 << 19;
 
 // The offset within its part advances with the probe, so that the probes do not all fall on the
 // same phase of equal files, and the first and last rows of range are included.
-PositionRange locate_probe(PositionRange range, size_t probe, size_t probe_count,
-                           uint64_t max_length) {
+data::PositionRange locate_probe(data::PositionRange range, size_t probe, size_t probe_count,
+                                 uint64_t max_length) {
   const uint64_t range_length = range.end - range.begin;
-  const uint64_t part_offset = get_part_offset(range_length, probe, probe_count);
-  const uint64_t part_length = get_part_offset(range_length, probe + 1, probe_count) - part_offset;
+  const uint64_t part_offset = data::get_part_offset(range_length, probe, probe_count);
+  const uint64_t part_length =
+      data::get_part_offset(range_length, probe + 1, probe_count) - part_offset;
   const uint64_t length = std::min(max_length, part_length);
   const uint64_t begin =
       range.begin + part_offset +
-      get_part_offset(part_length - length, probe, std::max<size_t>(probe_count - 1, 1));
+      data::get_part_offset(part_length - length, probe, std::max<size_t>(probe_count - 1, 1));
   return {begin, begin + length};
 }
 
@@ -33,13 +34,13 @@ Status read_probes(const pb::Manifest& manifest, size_t probe_count, size_t rows
   const uint64_t max_length = data::estimate_position_count(
       manifest, std::clamp<double>(kMaxFeaturesPerProbe / (manifest.mean_feature_count() + 1), 2,
                                    rows_per_probe));
-  const std::vector<PositionRange> windows = data::list_sample_windows(manifest);
-  std::vector<PositionRange> probes;
+  const std::vector<data::PositionRange> windows = data::list_sample_windows(manifest);
+  std::vector<data::PositionRange> probes;
   for (size_t index = 0; index < windows.size(); ++index) {
-    const size_t count = get_part_offset(probe_count, index + 1, windows.size()) -
-                         get_part_offset(probe_count, index, windows.size());
+    const size_t count = data::get_part_offset(probe_count, index + 1, windows.size()) -
+                         data::get_part_offset(probe_count, index, windows.size());
     for (size_t probe = 0; probe < count; ++probe) {
-      const PositionRange range = locate_probe(windows[index], probe, count, max_length);
+      const data::PositionRange range = locate_probe(windows[index], probe, count, max_length);
       if (range.begin < range.end) probes.push_back(range);
     }
   }

@@ -3,7 +3,7 @@
 #include <cstdint>
 
 #include "data/example_reader.h"
-#include "models/unit_layout.h"
+#include "input/unit_layout.h"
 
 namespace spotps::models {
 

@@ -36,8 +36,8 @@ class WeightScorer final : public Scorer {
 class CustomModel final : public Model {
  public:
   bool uses_fields() const override { return true; }
-  std::unique_ptr<RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
-                                               const pb::Workload& workload) const override {
+  std::unique_ptr<input::RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
+                                                      const pb::Workload& workload) const override {
     return std::make_unique<ExamplesBuilder>(workload.model().field_count());
   }
   Result<std::unique_ptr<UnitTrainer>> make_trainer(
@@ -108,8 +108,8 @@ class DcnModel final : public ClickModel {
     return settings.dcn().field_source() == pb::FIELDS_FROM_INPUT;
   }
   bool has_network() const override { return true; }
-  std::unique_ptr<RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
-                                               const pb::Workload& workload) const override {
+  std::unique_ptr<input::RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
+                                                      const pb::Workload& workload) const override {
     return dcn::make_run_builder(workload);
   }
   Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& spec,
@@ -144,8 +144,8 @@ class RatingModel final : public PredictiveModel {
 
 }  // namespace
 
-std::unique_ptr<RunBuilder> Model::make_run_builder(const pb::JobSpec& spec,
-                                                    const pb::Workload& workload) const {
+std::unique_ptr<input::RunBuilder> Model::make_run_builder(const pb::JobSpec& spec,
+                                                           const pb::Workload& workload) const {
   return make_builtin_run_builder(spec, workload);
 }
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "models/run_builder.h"
+#include "input/run_builder.h"
 #include "models/scorer.h"
 #include "models/store/model.pb.h"
 #include "models/training/encoded_run.h"
@@ -25,8 +25,8 @@ class Model {
   data::ReaderOptions get_reader_options() const { return {.includes_fields = uses_fields()}; }
 
   // workload must outlive the results of these two.
-  virtual std::unique_ptr<RunBuilder> make_run_builder(const pb::JobSpec& spec,
-                                                       const pb::Workload& workload) const;
+  virtual std::unique_ptr<input::RunBuilder> make_run_builder(const pb::JobSpec& spec,
+                                                              const pb::Workload& workload) const;
   virtual Result<std::unique_ptr<UnitTrainer>> make_trainer(const pb::JobSpec& spec,
                                                             const pb::Workload& workload) const = 0;
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "data/input_files.h"
-#include "models/unit_layout.h"
+#include "input/unit_layout.h"
 #include "models/workload.h"
 #include "object_store/byte_source.h"
 
@@ -15,11 +15,11 @@ std::string describe_unit_input(const pb::JobSpec& spec, protocol::UnitId unit) 
   const Result<pb::Workload> workload = parse_workload(spec.workload());
   if (!workload.ok() || workload->manifest().files().empty() || unit.clock < 0) return "";
   const pb::Manifest& manifest = workload->manifest();
-  const UnitLocator locator(workload->layout(), manifest.position_count());
+  const input::UnitLocator locator(workload->layout(), manifest.position_count());
   const uint64_t number = unit.clock * spec.partition_count() + unit.partition;
   if (number >= locator.get_unit_count()) return "";
-  std::vector<PositionRange> ranges = locator.list_ranges({number, number + 1});
-  std::ranges::sort(ranges, {}, &PositionRange::begin);
+  std::vector<data::PositionRange> ranges = locator.list_ranges({number, number + 1});
+  std::ranges::sort(ranges, {}, &data::PositionRange::begin);
   if (ranges.empty()) return "";
   const auto& files = manifest.files();
   const auto file =

@@ -2,9 +2,9 @@
 
 #include <cstdint>
 
-#include "models/run_builder.h"
+#include "input/run_builder.h"
+#include "input/unit_source.h"
 #include "models/training/encoded_run.h"
-#include "models/unit_source.h"
 
 namespace spotps::models {
 
@@ -13,8 +13,8 @@ uint64_t get_max_run_key_count(const pb::ModelSettings& model);
 
 // Returns the builder of a built-in model, whose prepared runs are EncodedRuns. workload must
 // outlive it.
-std::unique_ptr<RunBuilder> make_builtin_run_builder(const pb::JobSpec& spec,
-                                                     const pb::Workload& workload);
+std::unique_ptr<input::RunBuilder> make_builtin_run_builder(const pb::JobSpec& spec,
+                                                            const pb::Workload& workload);
 
 // Reads and prepares runs on the calling thread, outside a job. Not thread-safe.
 class UnitReader {
@@ -34,8 +34,8 @@ class UnitReader {
 
  private:
   uint32_t partition_count_;
-  UnitInput input_;
-  std::unique_ptr<RunBuilder> builder_;
+  input::UnitInput input_;
+  std::unique_ptr<input::RunBuilder> builder_;
 };
 
 }  // namespace spotps::models

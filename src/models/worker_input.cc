@@ -1,6 +1,6 @@
 #include "models/worker_input.h"
 
-#include "models/input_pipeline.h"
+#include "input/input_pipeline.h"
 #include "models/model.h"
 #include "models/workload.h"
 
@@ -8,19 +8,19 @@ namespace spotps::models {
 namespace {
 
 // Load units have negative indexes, and no input.
-UnitRange convert_range(protocol::UnitRange units) {
+input::UnitRange convert_range(protocol::UnitRange units) {
   return {static_cast<uint64_t>(std::max<protocol::UnitIndex>(units.begin, 0)),
           static_cast<uint64_t>(std::max<protocol::UnitIndex>(units.end, 0))};
 }
 
-protocol::UnitRange convert_range(UnitRange units) {
+protocol::UnitRange convert_range(input::UnitRange units) {
   return {static_cast<protocol::UnitIndex>(units.begin),
           static_cast<protocol::UnitIndex>(units.end)};
 }
 
-std::vector<UnitInput> list_inputs(const JobInfo& job, const pb::Workload& workload) {
+std::vector<input::UnitInput> list_inputs(const JobInfo& job, const pb::Workload& workload) {
   const data::ReaderOptions options = get_model(workload.model().kind()).get_reader_options();
-  std::vector<UnitInput> inputs;
+  std::vector<input::UnitInput> inputs;
   inputs.emplace_back(workload.manifest(), workload.layout(), 0, options);
   if (job.validation_clock_count == 0) return inputs;
   pb::JobSpec spec;
@@ -59,9 +59,10 @@ class WorkerInput {
          .on_revoked =
              [this](protocol::UnitRange units) { pipeline_.remove_units(convert_range(units)); },
          .get_progress = [this] { return get_progress(); },
-         .get_standby_need = std::bind_front(&InputPipeline::get_standby_need, &pipeline_),
-         .on_standby_hint = std::bind_front(&InputPipeline::follow_hint, &pipeline_),
-         .is_faster_standby = std::bind_front(&InputPipeline::is_faster_standby, &pipeline_)});
+         .get_standby_need = std::bind_front(&input::InputPipeline::get_standby_need, &pipeline_),
+         .on_standby_hint = std::bind_front(&input::InputPipeline::follow_hint, &pipeline_),
+         .is_faster_standby =
+             std::bind_front(&input::InputPipeline::is_faster_standby, &pipeline_)});
   }
 
   WorkerInput(const WorkerInput&) = delete;
@@ -72,25 +73,25 @@ class WorkerInput {
   client::InputProgress get_progress() const {
     client::InputProgress progress{pipeline_.get_progress_count(),
                                    pipeline_.is_waiting_for_memory()};
-    for (const UnitRange units : pipeline_.list_fetched_ranges()) {
+    for (const input::UnitRange units : pipeline_.list_fetched_ranges()) {
       progress.fetched_ranges.push_back(convert_range(units));
     }
     progress.is_store_slow = pipeline_.is_store_slow();
     return progress;
   }
 
-  PipelineOptions make_pipeline_options(const WorkerOptions& worker_options) {
+  input::PipelineOptions make_pipeline_options(const WorkerOptions& worker_options) {
     const JobInfo& job = runtime_->get_layout().info;
-    PipelineOptions options = {.inputs = list_inputs(job, workload_),
-                               .partition_count = job.partition_count,
-                               .thread_count = std::max(worker_options.core_count, 1U),
-                               .memory_byte_count = worker_options.input_memory_bytes};
-    options.make_builder = [this]() -> std::unique_ptr<RunBuilder> {
+    input::PipelineOptions options = {.inputs = list_inputs(job, workload_),
+                                      .partition_count = job.partition_count,
+                                      .thread_count = std::max(worker_options.core_count, 1U),
+                                      .memory_byte_count = worker_options.input_memory_bytes};
+    options.make_builder = [this]() -> std::unique_ptr<input::RunBuilder> {
       pb::JobSpec spec;
       SPOTPS_CHECK(spec.ParseFromString(runtime_->get_layout().info.serialized_spec));
       return get_model(workload_.model().kind()).make_run_builder(spec, workload_);
     };
-    options.on_ready = [this](UnitRange units, std::shared_ptr<void> examples) {
+    options.on_ready = [this](input::UnitRange units, std::shared_ptr<void> examples) {
       runtime_->add_ready_run(convert_range(units), std::move(examples));
     };
     options.on_failure = [this](uint64_t unit, const Status& error) {
@@ -108,7 +109,7 @@ class WorkerInput {
 
   const std::shared_ptr<client::WorkerRuntime> runtime_;
   const pb::Workload workload_;
-  InputPipeline pipeline_;
+  input::InputPipeline pipeline_;
 };
 
 }  // namespace

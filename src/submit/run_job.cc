@@ -9,8 +9,8 @@
 #include "base/text_format.h"
 #include "client/job_status.h"
 #include "data/parallel_scan.h"
+#include "input/unit_layout.h"
 #include "models/store/load_units.h"
-#include "models/unit_layout.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
 #include "protocol/job_state.h"
@@ -387,9 +387,9 @@ class JobRunner {
     spdlog::info("the job has exceeded --max-bad-rows; searching for a malformed row");
     const pb::Manifest& manifest = workload_.manifest();
     if (manifest.files().empty()) return "";
-    const models::UnitLocator locator(workload_.layout(), manifest.position_count());
-    const models::UnitRange units = {totals.first_bad_unit(),
-                                     totals.first_bad_unit() + totals.bad_unit_count()};
+    const input::UnitLocator locator(workload_.layout(), manifest.position_count());
+    const input::UnitRange units = {totals.first_bad_unit(),
+                                    totals.first_bad_unit() + totals.bad_unit_count()};
     std::string description;
     const auto is_stopped = [&] { return options_.stop_token.stop_requested(); };
     if (units.get_length() > 0 && units.end <= locator.get_unit_count()) {

@@ -41,14 +41,14 @@ Examples ExamplesBuilder::finish_examples() {
   return examples;
 }
 
-Result<PreparedRun> ExamplesBuilder::finish_run(UnitRange /*units*/) {
+Result<input::PreparedRun> ExamplesBuilder::finish_run(input::UnitRange /*units*/) {
   const auto run = std::make_shared<CustomRun>(
       CustomRun{finish_examples(), run_.bad_row_count, std::move(run_.slice_values)});
   const auto sum_sizes = [](const auto&... arrays) {
     return ((arrays.capacity() * sizeof(arrays.front())) + ...);
   };
   const Examples& examples = run->examples;
-  return PreparedRun{
+  return input::PreparedRun{
       run,
       sum_sizes(examples.labels, examples.weights, examples.offsets, examples.keys, examples.values,
                 examples.fields, examples.key_indexes, examples.distinct_keys, run->slice_values)};

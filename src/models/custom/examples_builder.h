@@ -1,6 +1,6 @@
 #pragma once
 
-#include "models/run_builder.h"
+#include "input/run_builder.h"
 #include "models/training/key_indexer.h"
 #include "spotps/examples.h"
 
@@ -13,7 +13,7 @@ struct CustomRun {
 };
 
 // The builder of a custom model, whose prepared runs are CustomRun. Batches must have fields.
-class ExamplesBuilder final : public RunBuilder {
+class ExamplesBuilder final : public input::RunBuilder {
  public:
   explicit ExamplesBuilder(uint32_t field_count) : field_count_(field_count) {}
 
@@ -21,7 +21,7 @@ class ExamplesBuilder final : public RunBuilder {
     run_ = {{.field_count = field_count_}};
   }
   void append_batch(const data::ExampleBatch& batch) override;
-  Result<PreparedRun> finish_run(UnitRange units) override;
+  Result<input::PreparedRun> finish_run(input::UnitRange units) override;
 
   // As finish_run, for rows outside a job.
   Examples finish_examples();

@@ -52,7 +52,7 @@ void normalize_weights(const pb::TrainingSettings& training, Run& run) {
   }
 }
 
-class DcnRunBuilder final : public RunBuilder {
+class DcnRunBuilder final : public input::RunBuilder {
  public:
   explicit DcnRunBuilder(const pb::Workload& workload)
       : workload_(workload),
@@ -74,7 +74,7 @@ class DcnRunBuilder final : public RunBuilder {
     run_->fields.insert(run_->fields.end(), mapped_batch.fields.begin(), mapped_batch.fields.end());
   }
 
-  Result<PreparedRun> finish_run(UnitRange units) override {
+  Result<input::PreparedRun> finish_run(input::UnitRange units) override {
     const std::shared_ptr<Run> run = std::move(run_);
     run->first_unit_index = units.begin;
     run->unit_count = units.get_length();
@@ -83,8 +83,8 @@ class DcnRunBuilder final : public RunBuilder {
     normalize_weights(workload_.training(), *run);
     constexpr size_t kBytesPerEntry = 12;  // Of a row, a feature and a key alike.
     const size_t entry_count = run->get_row_count() + run->fields.capacity() + run->keys.size();
-    return PreparedRun{run, entry_count * kBytesPerEntry,
-                       run->keys.size() > get_max_run_key_count(workload_.model())};
+    return input::PreparedRun{run, entry_count * kBytesPerEntry,
+                              run->keys.size() > get_max_run_key_count(workload_.model())};
   }
 
  private:
@@ -99,7 +99,7 @@ class DcnRunBuilder final : public RunBuilder {
 
 }  // namespace
 
-std::unique_ptr<RunBuilder> make_run_builder(const pb::Workload& workload) {
+std::unique_ptr<input::RunBuilder> make_run_builder(const pb::Workload& workload) {
   return std::make_unique<DcnRunBuilder>(workload);
 }
 

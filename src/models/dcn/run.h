@@ -2,8 +2,8 @@
 
 #include <memory>
 
+#include "input/run_builder.h"
 #include "models/dcn/pooling.h"
-#include "models/run_builder.h"
 #include "models/training/unit_examples.h"
 #include "spotps/unit.h"
 
@@ -25,6 +25,6 @@ struct Run : UnitExamples {
 };
 
 // Returns the builder of Runs. workload must outlive it.
-std::unique_ptr<RunBuilder> make_run_builder(const pb::Workload& workload);
+std::unique_ptr<input::RunBuilder> make_run_builder(const pb::Workload& workload);
 
 }  // namespace spotps::models::dcn

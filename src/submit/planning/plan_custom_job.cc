@@ -9,8 +9,8 @@
 #include "data/input_files.h"
 #include "data/input_segments.h"
 #include "data/long_rows.h"
+#include "input/run_builder.h"
 #include "models/custom/custom_manifest.h"
-#include "models/run_builder.h"
 #include "protocol/in_flight_limit.h"
 #include "protocol/quantized_rows.h"
 #include "protocol/table_spec.h"
@@ -156,7 +156,7 @@ void plan_clocks(const JobOptions& options, pb::Workload& workload, pb::JobSpec&
 // Halves the units until a worker accepts the one with the longest rows. The model may depend on
 // the unit size, so the margin only covers the scan's resolution.
 Status fit_long_rows(JobOptions options, pb::Workload& workload, pb::JobSpec& spec) {
-  constexpr uint64_t kMaxEntryCount = models::kMaxUnitEntryCount / 8 * 7;
+  constexpr uint64_t kMaxEntryCount = input::kMaxUnitEntryCount / 8 * 7;
   if (workload.layout().shuffle_block_size() > 0) return {};  // It separates consecutive rows.
   const pb::Manifest& manifest = workload.manifest();
   const auto get_row_count = [&] {

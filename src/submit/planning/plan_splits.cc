@@ -5,7 +5,7 @@
 #include <map>
 
 #include "data/input_segments.h"
-#include "models/unit_layout.h"
+#include "input/unit_layout.h"
 #include "object_store/byte_source.h"
 #include "object_store/http_client.h"
 
@@ -127,7 +127,7 @@ void plan_splits(pb::Workload& workload, pb::JobSpec& spec) {
   const bool has_free_seeks = data::has_free_seeks(workload.manifest());
   if (!has_free_seeks && layout.shuffle_block_size() > 0) plan_stripes(workload);
   const uint64_t epoch_length =
-      models::get_epoch_length(layout, workload.manifest().position_count());
+      input::get_epoch_length(layout, workload.manifest().position_count());
   const uint64_t work_length = epoch_length * layout.epoch_count();
   const uint64_t unit_count = spec.clock_count() * spec.partition_count();
   auto min_length =
@@ -138,7 +138,7 @@ void plan_splits(pb::Workload& workload, pb::JobSpec& spec) {
   uint64_t first_unit = 0;
   for (uint64_t begin = 0, end = 0; begin < work_length;) {
     end = find_split_end(workload, epoch_length, std::min(end + min_length, work_length));
-    uint64_t end_unit = (models::get_part_offset(2 * unit_count, end, work_length) + 1) / 2;
+    uint64_t end_unit = (data::get_part_offset(2 * unit_count, end, work_length) + 1) / 2;
     // With free seeks there is a single section, which divides the work evenly.
     const uint64_t boundary = find_admission_boundary(workload, spec, first_unit);
     if (boundary > 0 && end_unit >= boundary && !has_free_seeks) {

@@ -29,7 +29,7 @@ constexpr double kMaxPlannedValueCount = 1 << 23;  // Features times the dimensi
 constexpr double kMaxRunRowCount = 1 << 19;
 // A unit cannot end early, so it leaves a margin for rows that are longer than the sampled ones.
 constexpr double kMaxUnitRowCount = 1 << 20;
-constexpr double kMaxUnitFeatureCount = models::kMaxRunEntryCount / 8.0;
+constexpr double kMaxUnitFeatureCount = input::kMaxRunEntryCount / 8.0;
 constexpr double kMaxUnitValueCount = 1 << 24;
 
 constexpr double kShuffledBlocksPerUnit = 256;
@@ -73,7 +73,7 @@ uint64_t get_max_pushed_key_count(const pb::TableSpec& table) {
 Result<uint32_t> choose_unit_divisor(const pb::Workload& workload, const pb::JobSpec& spec,
                                      double row_count, RowOrder order, bool merges_units) {
   // Half of what a worker accepts, since the counts are estimates.
-  constexpr uint64_t kMaxEntryCount = 2 * models::kMaxRunEntryCount;
+  constexpr uint64_t kMaxEntryCount = 2 * input::kMaxRunEntryCount;
   const uint64_t position_count = workload.manifest().position_count();
   const uint64_t unit_length = data::estimate_position_count(workload.manifest(), row_count);
   ASSIGN_OR_RETURN(const auto rows, data::LongRows::scan(workload.manifest(), unit_length));
@@ -172,7 +172,7 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   }
   if (has_runs) {
     spec.mutable_scheduling()->set_max_run_length(std::max(
-        std::min(kMaxRunRowCount, models::kMaxRunEntryCount / (manifest.mean_feature_count() + 1)) /
+        std::min(kMaxRunRowCount, input::kMaxRunEntryCount / (manifest.mean_feature_count() + 1)) /
             unit_row_count,
         1.0));
   }
@@ -183,7 +183,7 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
     layout.set_shuffle_block_size(data::estimate_position_count(manifest, block_row_count));
   }
   const uint64_t work_length =
-      models::get_epoch_length(layout, manifest.position_count()) * epoch_count;
+      input::get_epoch_length(layout, manifest.position_count()) * epoch_count;
   const uint64_t clock_length =
       data::estimate_position_count(manifest, unit_row_count * spec.partition_count());
   spec.set_clock_count(static_cast<int64_t>((work_length + clock_length - 1) / clock_length));

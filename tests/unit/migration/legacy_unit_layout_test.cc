@@ -65,7 +65,7 @@ TEST(LegacyUnitLayoutTest, CommittedAndConvertedUnitsCoverEachPositionOncePerEpo
                                                  partition_count, clock_count, committed_units);
     const auto& split_sizes = job.spec.scheduling().split_unit_counts();
     ASSERT_EQ(std::reduce(split_sizes.begin(), split_sizes.end()), unit_count);
-    const models::UnitLocator converted_locator(job.workload.layout(), position_count);
+    const input::UnitLocator converted_locator(job.workload.layout(), position_count);
     ASSERT_EQ(converted_locator.get_unit_count(), unit_count);
     std::vector<uint32_t> visit_counts(position_count);
     for (uint64_t unit = 0; unit < unit_count; ++unit) {
@@ -103,7 +103,7 @@ TEST(LegacyUnitLayoutTest, ThreeBillionRowsGetASmallLayoutWhoseSplitsReadFewFile
         convert_parquet_job(layout, kRowCount, kFileCount, kPartitionCount, 300, committed_units);
     EXPECT_LT(job.workload.layout().ByteSizeLong(), 512 << 10);
 
-    const models::UnitLocator locator(job.workload.layout(), kRowCount);
+    const input::UnitLocator locator(job.workload.layout(), kRowCount);
     const auto& split_sizes = job.spec.scheduling().split_unit_counts();
     ASSERT_GT(split_sizes.size(), 1000);
     for (int split = 0; split < split_sizes.size(); split += 100) {

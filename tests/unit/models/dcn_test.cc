@@ -49,7 +49,7 @@ class Problem {
     std::mt19937 random(1);
     std::normal_distribution<float> normal;
     data::BatchBuilder rows({.includes_fields = true});
-    const std::unique_ptr<RunBuilder> builder = make_run_builder(workload);
+    const std::unique_ptr<input::RunBuilder> builder = make_run_builder(workload);
     builder->start_run(0);
     for (size_t row = 0; row < row_count; ++row) {
       for (uint32_t field = 0; field < kFieldCount; ++field) {

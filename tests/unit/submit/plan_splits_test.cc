@@ -5,7 +5,7 @@
 #include <set>
 
 #include "data/input_segments.h"
-#include "models/unit_layout.h"
+#include "input/unit_layout.h"
 
 namespace spotps::submit {
 namespace {
@@ -40,10 +40,10 @@ Plan make_plan(int file_count, uint64_t file_row_count, bool is_shuffled, bool i
 }
 
 std::vector<std::vector<data::PositionRange>> list_split_ranges(const Plan& plan) {
-  const models::UnitLocator locator(plan.workload.layout(),
-                                    plan.workload.manifest().position_count());
+  const input::UnitLocator locator(plan.workload.layout(),
+                                   plan.workload.manifest().position_count());
   std::vector<std::vector<data::PositionRange>> splits;
-  models::UnitRange units;
+  input::UnitRange units;
   for (const uint64_t unit_count : plan.spec.scheduling().split_unit_counts()) {
     units = {units.end, units.end + unit_count};
     splits.push_back(locator.list_ranges(units));

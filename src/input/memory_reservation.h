@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <utility>
 
-namespace spotps::models {
+namespace spotps::input {
 
 // Counts bytes towards a shared total for as long as it exists. The total must outlive it.
 class MemoryReservation {
@@ -22,4 +22,4 @@ class MemoryReservation {
   uint64_t size_ = 0;
 };
 
-}  // namespace spotps::models
+}  // namespace spotps::input

@@ -1,9 +1,9 @@
-#include "models/packed_batches.h"
+#include "input/packed_batches.h"
 
 #include <algorithm>
 #include <utility>
 
-namespace spotps::models {
+namespace spotps::input {
 namespace {
 
 constexpr size_t kMinMappedSize = 16 << 10;
@@ -123,4 +123,4 @@ Status PackedBatches::read_batches(data::BatchCallback callback) const {
   return {};
 }
 
-}  // namespace spotps::models
+}  // namespace spotps::input

@@ -11,9 +11,9 @@
 #include <future>
 
 #include "data/manifest.h"
-#include "models/input_pipeline.h"
+#include "input/input_pipeline.h"
 
-namespace spotps::models {
+namespace spotps::input {
 namespace {
 
 constexpr uint64_t kUnitsPerFile = 4;
@@ -131,4 +131,4 @@ TEST_F(RemotePipelineTest, OlderSplitIsFetchedWhileALaterOneHangs) {
 }
 
 }  // namespace
-}  // namespace spotps::models
+}  // namespace spotps::input

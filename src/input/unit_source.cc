@@ -1,4 +1,4 @@
-#include "models/unit_source.h"
+#include "input/unit_source.h"
 
 #include <malloc.h>
 
@@ -7,7 +7,7 @@
 #include <mutex>
 #include <utility>
 
-namespace spotps::models {
+namespace spotps::input {
 namespace {
 
 // A custom worker's scan trims the heap after every so many features.
@@ -102,4 +102,4 @@ UnitSource UnitSource::share_rows() const {
   return source;
 }
 
-}  // namespace spotps::models
+}  // namespace spotps::input

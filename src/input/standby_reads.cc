@@ -1,10 +1,10 @@
-#include "models/standby_reads.h"
+#include "input/standby_reads.h"
 
 #include <spdlog/spdlog.h>
 
 #include "data/input_segments.h"
 
-namespace spotps::models {
+namespace spotps::input {
 namespace {
 
 // A failure loses all that was decoded, and delays no unit.
@@ -83,4 +83,4 @@ void StandbyReads::run_decoder(Read& read) {
   read.is_running = false;
 }
 
-}  // namespace spotps::models
+}  // namespace spotps::input

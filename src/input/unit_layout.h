@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "data/position_range.h"
-#include "models/workload.pb.h"
+#include "input/unit_layout.pb.h"
 
 // The input of each unit, a pure function of the job. pb::UnitLayout defines the terms.
-namespace spotps::models {
+namespace spotps::input {
 
 using data::get_part_offset;
 using data::PositionRange;
@@ -67,4 +67,4 @@ class UnitLocator {
   std::vector<uint64_t> section_offsets_;
 };
 
-}  // namespace spotps::models
+}  // namespace spotps::input

@@ -5,7 +5,7 @@
 #include "base/mapped_bytes.h"
 #include "data/example_batch.h"
 
-namespace spotps::models {
+namespace spotps::input {
 
 // Copies of batches, with a few bytes of overhead for each. Not thread-safe.
 class PackedBatches {
@@ -23,4 +23,4 @@ class PackedBatches {
   std::vector<char> bytes_;
 };
 
-}  // namespace spotps::models
+}  // namespace spotps::input

@@ -1,4 +1,4 @@
-#include "models/unit_layout.h"
+#include "input/unit_layout.h"
 
 #include <algorithm>
 #include <numbers>
@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "base/hash.h"
 
-namespace spotps::models {
+namespace spotps::input {
 namespace {
 
 // Multiples of stride modulo count are evenly spread, for every length of run, if stride / count
@@ -133,4 +133,4 @@ std::vector<PositionRange> UnitLocator::list_ranges(UnitRange units) const {
   return ranges;
 }
 
-}  // namespace spotps::models
+}  // namespace spotps::input

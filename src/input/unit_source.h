@@ -5,10 +5,10 @@
 
 #include "data/range_scan.h"
 #include "data/seek_index.h"
-#include "models/packed_batches.h"
-#include "models/unit_layout.h"
+#include "input/packed_batches.h"
+#include "input/unit_layout.h"
 
-namespace spotps::models {
+namespace spotps::input {
 
 // An input, and the units of a job that read it. Immutable.
 class UnitInput {
@@ -96,4 +96,4 @@ class UnitSource {
   std::shared_ptr<std::vector<PackedBatches>> batches_by_unit_;
 };
 
-}  // namespace spotps::models
+}  // namespace spotps::input

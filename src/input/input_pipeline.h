@@ -4,11 +4,11 @@
 #include <memory>
 #include <vector>
 
-#include "models/run_builder.h"
-#include "models/unit_source.h"
+#include "input/run_builder.h"
+#include "input/unit_source.h"
 #include "protocol/messages.pb.h"
 
-namespace spotps::models {
+namespace spotps::input {
 
 struct PipelineOptions {
   std::vector<UnitInput> inputs;  // In the order of their units.
@@ -63,4 +63,4 @@ class InputPipeline {
   std::shared_ptr<State> state_;
 };
 
-}  // namespace spotps::models
+}  // namespace spotps::input

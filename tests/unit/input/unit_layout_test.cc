@@ -1,10 +1,10 @@
-#include "models/unit_layout.h"
+#include "input/unit_layout.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
-namespace spotps::models {
+namespace spotps::input {
 namespace {
 
 void add_section(uint64_t unit_count, uint64_t length, pb::UnitLayout& layout) {
@@ -87,4 +87,4 @@ TEST(UnitLayoutTest, AShuffledSplitConsistsOfFewLongRanges) {
 }
 
 }  // namespace
-}  // namespace spotps::models
+}  // namespace spotps::input

@@ -1,4 +1,4 @@
-#include "models/input_pipeline.h"
+#include "input/input_pipeline.h"
 
 #include <absl/strings/numbers.h>
 #include <pthread.h>
@@ -17,12 +17,12 @@
 #include "base/environment.h"
 #include "base/free_memory.h"
 #include "data/input_segments.h"
-#include "models/memory_reservation.h"
-#include "models/standby_reads.h"
+#include "input/memory_reservation.h"
+#include "input/standby_reads.h"
 #include "object_store/http_client.h"
 #include "object_store/read_buffer.h"
 
-namespace spotps::models {
+namespace spotps::input {
 namespace {
 
 // The memory of one entry: in a builder, which keeps it; in a prepared run, at most; and in a
@@ -878,4 +878,4 @@ std::vector<UnitRange> InputPipeline::list_fetched_ranges() const {
   return state_->list_fetched_ranges();
 }
 
-}  // namespace spotps::models
+}  // namespace spotps::input

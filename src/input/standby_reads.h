@@ -7,10 +7,10 @@
 
 #include "base/background_threads.h"
 #include "data/standby_decoder.h"
-#include "models/memory_reservation.h"
-#include "models/unit_source.h"
+#include "input/memory_reservation.h"
+#include "input/unit_source.h"
 
-namespace spotps::models {
+namespace spotps::input {
 
 // Returns the seek point of hint at which a read from unit would resume in time order, or null.
 data::SeekIndex::Point find_resume_point(const UnitInput& input, uint64_t unit,
@@ -55,4 +55,4 @@ class StandbyReads {
   base::BackgroundThreads threads_;
 };
 
-}  // namespace spotps::models
+}  // namespace spotps::input

@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "data/example_batch.h"
-#include "models/unit_layout.h"
+#include "input/unit_layout.h"
 
-namespace spotps::models {
+namespace spotps::input {
 
 // A run ends before it has more entries, which are its rows and features together.
 inline constexpr uint64_t kMaxRunEntryCount = 1 << 25;
@@ -30,4 +30,4 @@ class RunBuilder {
   virtual Result<PreparedRun> finish_run(UnitRange units) = 0;
 };
 
-}  // namespace spotps::models
+}  // namespace spotps::input

@@ -1,4 +1,4 @@
-#include "models/input_pipeline.h"
+#include "input/input_pipeline.h"
 
 #include <gmock/gmock.h>
 
@@ -12,7 +12,7 @@
 
 #include "data/manifest.h"
 
-namespace spotps::models {
+namespace spotps::input {
 namespace {
 
 constexpr uint32_t kPartitionCount = 25;
@@ -201,4 +201,4 @@ TEST_P(InputPipelineTest, RunsEndEarlyIfRowsAreLongerThanPredicted) {
 INSTANTIATE_TEST_SUITE_P(Orders, InputPipelineTest, testing::Values(0, 4));
 
 }  // namespace
-}  // namespace spotps::models
+}  // namespace spotps::input
