@@ -7,6 +7,7 @@ include(GNUInstallDirs)
 add_library(spotps_shared SHARED src/client/runtime/unit.cc src/client/runtime/worker.cc
                                  src/models/custom/field_names.cc src/models/custom/unit_input.cc
                                  src/models/serving/public_featurizer.cc
+                                 src/models/serving/public_model.cc
                                  src/models/serving/public_predictor.cc)
 add_library(spotps::client ALIAS spotps_shared)
 target_link_libraries(spotps_shared PRIVATE spotps_models)

@@ -1,7 +1,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include "binding_support.h"
-#include "models/store/stored_model.h"
+#include "models/store/table_index.h"
 #include "table/part_format.h"
 
 namespace spotps {
@@ -59,6 +59,15 @@ Result<models::StoredModel> restore_model(const std::string& location, const std
   return models::StoredModel::copy_parts(metadata, location, read_part);
 }
 
+// value_bytes is the memory of the table's float32 or int64 rows.
+void read_rows(const models::StoredModel& model, size_t table_index, const Array<uint64_t>& keys,
+               Array<uint8_t>& value_bytes) {
+  const std::span values(value_bytes.mutable_data(), value_bytes.size());
+  call_without_gil([&, key_view = view_array(keys)] {
+    model.get_index(table_index)->read_value_bytes(key_view, std::as_writable_bytes(values));
+  });
+}
+
 py::bytes read_file(const std::string& directory, const std::string& name) {
   return unwrap_result(call_without_gil([&]() -> Result<std::string> {
     ASSIGN_OR_RETURN(const auto files, object_store::open_directory(directory));
@@ -82,6 +91,7 @@ void bind_model_files(py::module_& module) {
            [](const models::StoredModel& model) {
              return models::format_model_metadata(model.get_metadata());
            })
+      .def("read_rows", &read_rows)
       .def("view_part_files", &view_part_files);
   module.def("read_file", &read_file);
 }

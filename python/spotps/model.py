@@ -42,15 +42,25 @@ def read_values(records: NDArray[Any]) -> NDArray[Any]:
 
 
 class ModelTable:
-    """One table of an exported model. Its rows are sorted at first use."""
+    """One table of an exported model. keys and values make a sorted copy; lookup makes none."""
 
-    def __init__(self, files: dict[str, NDArray[np.uint8]], metadata: dict[str, Any]) -> None:
+    # None in a table that was pickled without its model.
+    _stored_model: _native.StoredModel | None = None
+
+    def __init__(self, stored_model: _native.StoredModel, table_index: int,
+                 files: dict[str, NDArray[np.uint8]], metadata: dict[str, Any]) -> None:
+        self._stored_model = stored_model
+        self._table_index = table_index
         specification = metadata["spec"]
         self.name: str = specification["name"]
         self.dimension: int = specification["dimension"]
         self.optimizer: str = specification["optimizer"].split("_", 1)[1].lower().replace("_", "-")
         self.dtype = np.dtype(specification["value_type"].lower())
         self._parts = [view_records(files[part["file"]]) for part in metadata["parts"]]
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items()
+                if name not in ("_stored_model", "_sorted_rows")}
 
     def __len__(self) -> int:
         return sum(map(len, self._parts))
@@ -69,7 +79,9 @@ class ModelTable:
         """Returns the rows of keys. A key that was never updated reads as zeros."""
         key_array = convert_keys(keys)
         rows = np.zeros((len(key_array), self.dimension), self.dtype)
-        if len(self) > 0:
+        if self._stored_model is not None:
+            self._stored_model.read_rows(self._table_index, key_array, rows.view(np.uint8))
+        elif len(self) > 0:
             order = np.argsort(key_array)  # Ascending searches stay in the cache.
             sorted_keys = key_array[order]
             indexes = np.minimum(np.searchsorted(self.keys, sorted_keys), len(self) - 1)
@@ -121,7 +133,8 @@ class Model:
     def _view_tables(self) -> dict[str, ModelTable]:
         files = self._stored_model.view_part_files()
         tables = json.loads(self._stored_model.format_manifest())["tables"]
-        return {table["spec"]["name"]: ModelTable(files, table) for table in tables}
+        return {table["spec"]["name"]: ModelTable(self._stored_model, index, files, table)
+                for index, table in enumerate(tables)}
 
     def __getitem__(self, name: str) -> ModelTable:
         return find_table(self.tables, name)

@@ -30,7 +30,7 @@ DEPENDENCIES = {
 PUBLIC_API_FILES = {"base/errors.cc", "base/errors.h", "client/runtime/unit.cc",
                     "client/runtime/worker.cc", "models/custom/unit_input.cc",
                     "models/custom/field_names.cc", "models/serving/public_predictor.cc",
-                    "models/serving/public_featurizer.cc"}
+                    "models/serving/public_featurizer.cc", "models/serving/public_model.cc"}
 INCLUDE_PATTERN = re.compile(r'^(?:#include|import) ["<]([\w.]+)/', re.MULTILINE)
 NAMESPACE_PATTERN = re.compile(r"^namespace (spotps[\w:]*) \{", re.MULTILINE)
 

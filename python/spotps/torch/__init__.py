@@ -11,7 +11,8 @@ from spotps.torch.dcn import load_network
 from spotps.torch.dense import Dense
 from spotps.torch.embedding import Embedding, FieldEmbedding
 from spotps.torch.network import attach_model, make_tables, train_unit
+from spotps.torch.predictor import Predictor
 from spotps.torch.table_module import TableModule
 
-__all__ = ["Dense", "Embedding", "FieldEmbedding", "TableModule", "attach_model", "load_network",
-           "make_tables", "train_unit"]
+__all__ = ["Dense", "Embedding", "FieldEmbedding", "Predictor", "TableModule", "attach_model",
+           "load_network", "make_tables", "train_unit"]

@@ -6,7 +6,6 @@
 
 #include "models/store/load_units.h"
 #include "models/store/table_index.h"
-#include "table/part_format.h"
 
 namespace spotps::models {
 namespace {
@@ -28,17 +27,7 @@ class StoredInitModelRows final : public client::InitModelRows {
     const bool is_float = spec.value_type() == pb::FLOAT32;
     const size_t row_bytes = spec.dimension() * (is_float ? sizeof(float) : sizeof(int64_t));
     std::vector<std::byte> values(keys.size() * row_bytes);
-    if (is_float) {
-      indexes_[table].read_values(
-          keys, {reinterpret_cast<float*>(values.data()), values.size() / sizeof(float)});
-      return values;
-    }
-    std::vector<const std::byte*> records(keys.size());
-    indexes_[table].find_records(keys, records);
-    for (size_t index = 0; index < keys.size(); ++index) {
-      if (records[index] == nullptr) continue;
-      std::copy_n(records[index] + table::kKeyBytes, row_bytes, &values[index * row_bytes]);
-    }
+    indexes_[table].read_value_bytes(keys, values);
     return values;
   }
 

@@ -29,7 +29,7 @@ class Featurizer::Model {
             model.get_metadata().input_schema().format() != pb::FORMAT_LIBSVM || field_count_ > 1) {
     if (model.get_metadata().input_schema().format() == pb::FORMAT_LIBSVM) return;
     for (int index = 0; index < model.get_metadata().tables_size(); ++index)
-      tables_.emplace_back(model, index);
+      tables_.push_back(model.get_index(index));
   }
 
   const models::NamedRowEncoder& get_encoder() const { return encoders_.get_encoder(); }
@@ -51,15 +51,11 @@ class Featurizer::Model {
 
  private:
   bool has_key(uint64_t key) const {
-    return std::ranges::any_of(tables_, [key](const models::TableIndex& table) {
-      const std::byte* record = nullptr;
-      table.find_records({&key, 1}, {&record, 1});
-      return record != nullptr;
-    });
+    return std::ranges::any_of(tables_, [key](const auto& table) { return table->has_key(key); });
   }
 
   const uint32_t field_count_;
-  std::vector<models::TableIndex> tables_;
+  std::vector<std::shared_ptr<const models::TableIndex>> tables_;
   models::RowEncoderPool encoders_;
 };
 

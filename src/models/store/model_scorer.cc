@@ -20,21 +20,15 @@ std::vector<float> read_dense_rows(const StoredModel& model) {
   if (keys.empty()) return {};
   std::iota(keys.begin(), keys.end(), 0);
   std::vector<float> values(keys.size() * metadata.tables(kDenseTable).spec().dimension());
-  TableIndex(model, kDenseTable).read_values(keys, values);
+  model.get_index(kDenseTable)->read_values(keys, values);
   return values;
 }
 
 ModelScorer::ModelScorer(const StoredModel& model)
     : settings_(model.get_metadata().model_settings()),
       value_ranges_(settings_.value_ranges()),
-      index_(model, kModelTable),
+      index_(model.get_index(kModelTable)),
       scorer_(get_model(settings_.kind()).make_scorer(settings_, read_dense_rows(model))) {}
-
-bool ModelScorer::has_key(uint64_t key) const {
-  const std::byte* record = nullptr;
-  index_.find_records({&key, 1}, {&record, 1});
-  return record != nullptr;
-}
 
 bool ModelScorer::uses_fields() const {
   return get_model(settings_.kind()).needs_input_fields(settings_);

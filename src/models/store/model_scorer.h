@@ -25,10 +25,10 @@ class ModelScorer {
 
   // A RowLookup.
   void operator()(std::span<const uint64_t> keys, std::span<float> values) const {
-    index_.read_values(keys, values);
+    index_->read_values(keys, values);
   }
 
-  bool has_key(uint64_t key) const;
+  bool has_key(uint64_t key) const { return index_->has_key(key); }
 
   bool uses_fields() const;
 
@@ -42,7 +42,7 @@ class ModelScorer {
  private:
   pb::ModelSettings settings_;
   ValueRanges value_ranges_;
-  TableIndex index_;
+  std::shared_ptr<const TableIndex> index_;
   std::unique_ptr<const Scorer> scorer_;
 };
 

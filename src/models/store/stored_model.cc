@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
 #include "base/private_mapping.h"
+#include "models/store/table_index.h"
 #include "object_store/s3_requests.h"
 #include "protocol/identifiers.h"
 #include "protocol/message_json.h"
@@ -212,6 +213,7 @@ Result<StoredModel> StoredModel::copy_parts(const pb::ModelMetadata& metadata,
   for (int table_index = 0; table_index < metadata.tables_size(); ++table_index) {
     const pb::ModelTable& table = metadata.tables(table_index);
     model.parts_.emplace_back(table.parts_size());
+    model.indexes_.push_back(std::make_shared<LazyIndex>());
     for (int part_index = 0; part_index < table.parts_size(); ++part_index) {
       tasks.push_back({table_index, part_index, byte_count});
       byte_count += base::round_up(get_part_file_size(table.spec(), table.parts(part_index)),
@@ -237,6 +239,12 @@ Result<StoredModel> StoredModel::copy_parts(const pb::ModelMetadata& metadata,
       tasks.size(),
       object_store::is_s3_url(location) ? kDownloadThreadCount : base::get_cpu_count(), copy_part));
   return model;
+}
+
+const std::shared_ptr<const TableIndex>& StoredModel::get_index(size_t table_index) const {
+  LazyIndex& lazy = *indexes_[table_index];
+  std::call_once(lazy.flag, [&] { lazy.index = std::make_shared<TableIndex>(*this, table_index); });
+  return lazy.index;
 }
 
 Result<MappedPart> map_part(object_store::Directory& directory, const pb::TableSpec& spec,

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,6 +14,8 @@
 #include "object_store/directory.h"
 
 namespace spotps::models {
+
+class TableIndex;
 
 // Version 2 adds the parts' block_checksums.
 constexpr uint32_t kModelFormatVersion = 3;
@@ -70,9 +73,18 @@ class StoredModel {
     return parts_[table_index][part_index];
   }
 
+  // Builds the index at the first call. Copies of the model share it.
+  const std::shared_ptr<const TableIndex>& get_index(size_t table_index) const;
+
  private:
+  struct LazyIndex {
+    std::once_flag flag;
+    std::shared_ptr<const TableIndex> index;
+  };
+
   pb::ModelMetadata metadata_;
   std::vector<std::vector<MappedPart>> parts_;
+  std::vector<std::shared_ptr<LazyIndex>> indexes_;
 };
 
 }  // namespace spotps::models

@@ -21,6 +21,7 @@ size_t get_slot_count(uint64_t row_count) { return row_count + row_count / 2 + 1
 TableIndex::TableIndex(const pb::TableSpec& spec, uint32_t shard_count)
     : layout_(table::make_part_layout(spec)),
       record_bytes_(table::get_record_bytes(layout_)),
+      read_row_bytes_(layout_.dimension * std::max<size_t>(layout_.value_bytes, sizeof(float))),
       shards_(shard_count),
       shard_memory_(shard_count) {}
 
@@ -85,13 +86,19 @@ void TableIndex::insert_rows(const ShardIndex& shard, size_t row_count, uint32_t
   }
 }
 
-void TableIndex::read_values(std::span<const uint64_t> keys, std::span<float> values) const {
-  SPOTPS_CHECK(layout_.value_bytes <= sizeof(float));
-  SPOTPS_CHECK(values.size() == keys.size() * layout_.dimension);
+void TableIndex::read_value_bytes(std::span<const uint64_t> keys,
+                                  std::span<std::byte> values) const {
+  SPOTPS_CHECK(values.size() == keys.size() * read_row_bytes_);
   for (size_t offset = 0; offset < keys.size(); offset += kBlockKeyCount) {
     read_block(keys.subspan(offset, std::min(kBlockKeyCount, keys.size() - offset)),
-               &values[offset * layout_.dimension]);
+               &values[offset * read_row_bytes_]);
   }
+}
+
+bool TableIndex::has_key(uint64_t key) const {
+  const std::byte* record = nullptr;
+  find_block({&key, 1}, &record);
+  return record != nullptr;
 }
 
 void TableIndex::find_records(std::span<const uint64_t> keys,
@@ -121,17 +128,19 @@ void TableIndex::find_block(std::span<const uint64_t> keys, const std::byte** re
   }
 }
 
-void TableIndex::read_block(std::span<const uint64_t> keys, float* values) const {
+void TableIndex::read_block(std::span<const uint64_t> keys, std::byte* values) const {
   std::array<const std::byte*, kBlockKeyCount> records;
   find_block(keys, records.data());
-  for (size_t index = 0; index < keys.size(); ++index, values += layout_.dimension) {
+  const size_t row_bytes = read_row_bytes_;
+  const bool is_one_float = row_bytes == sizeof(float) && !layout_.is_narrow;
+  for (size_t index = 0; index < keys.size(); ++index, values += row_bytes) {
     const std::byte* record = records[index];
     if (record == nullptr) {
-      std::fill_n(values, layout_.dimension, 0.0F);
-    } else if (layout_.dimension == 1 && !layout_.is_narrow) {
-      *values = table::load_unaligned<float>(record + table::kKeyBytes);
+      std::memset(values, 0, row_bytes);
+    } else if (is_one_float) {
+      std::memcpy(values, record + table::kKeyBytes, sizeof(float));
     } else {
-      table::read_record_values(layout_, record, reinterpret_cast<std::byte*>(values));
+      table::read_record_values(layout_, record, values);
     }
   }
 }

@@ -28,7 +28,15 @@ class TableIndex {
 
   // Stores the values of keys[i] at values[i * dimension], or zeros if the key has no row.
   // Requires a FLOAT32 table.
-  void read_values(std::span<const uint64_t> keys, std::span<float> values) const;
+  void read_values(std::span<const uint64_t> keys, std::span<float> values) const {
+    SPOTPS_CHECK(layout_.value_bytes <= sizeof(float));
+    read_value_bytes(keys, std::as_writable_bytes(values));
+  }
+
+  // As read_values, with the float32 or int64 values of any table.
+  void read_value_bytes(std::span<const uint64_t> keys, std::span<std::byte> values) const;
+
+  bool has_key(uint64_t key) const;
 
  private:
   static constexpr uint32_t kEmptySlots[1] = {};
@@ -57,10 +65,11 @@ class TableIndex {
   const std::byte* find_next_candidate(Probe& probe) const;
   void insert_rows(const ShardIndex& shard, size_t row_count, uint32_t* slots) const;
   void find_block(std::span<const uint64_t> keys, const std::byte** records) const;
-  void read_block(std::span<const uint64_t> keys, float* values) const;
+  void read_block(std::span<const uint64_t> keys, std::byte* values) const;
 
   protocol::RowLayout layout_;  // In a part.
   size_t record_bytes_;
+  size_t read_row_bytes_;  // Of a row's values in read_value_bytes.
   std::vector<ShardIndex> shards_;
   std::vector<ShardMemory> shard_memory_;
 };

@@ -1,6 +1,7 @@
 """The examples, run as their documentation says, while workers are revoked."""
 
 import json
+import math
 import os
 import signal
 import subprocess
@@ -117,6 +118,12 @@ def test_cpp_worker_builds_against_the_installed_package(start_train, tmp_path):
     report = train.read_report()
     assert (report["example_count"], report["validation_example_count"]) == (200_000, 20_000)
     assert report["validation_log_loss"] < 0.9 * report["validation_base_log_loss"]
+    custom_model = spotps.load_model(tmp_path / "lr" / "model")
+    key = int(custom_model["weights"].keys[0])
+    output = subprocess.check_output([build_directory / "score_logistic_row",
+                                      custom_model.directory, str(key), "2"])
+    logit = 2 * custom_model["weights"].values[0, 0] + custom_model["bias"].values[0, 0]
+    assert float(output) == pytest.approx(1 / (1 + math.exp(-logit)), rel=1e-5)
     model = FIXTURE_DIRECTORY / "models-v1" / "criteo-lr" / "model"
     output = subprocess.check_output([build_directory / "score_row", model, "I1", "7", "I2", "6"])
     expected, intercept_only = spotps.Predictor(model).predict([{"I1": 7, "I2": 6}, {}])

@@ -11,6 +11,7 @@
 #include "models/store/table_index.h"
 #include "models/store/tsv_export.h"
 #include "protocol/table_spec.h"
+#include "spotps/model.h"
 #include "unit/models/model_fixture.h"
 
 namespace spotps::models {
@@ -50,6 +51,22 @@ TEST_F(ModelTest, ExportsFloatsThatParseBackToTheSameBits) {
   char* position = const_cast<char*>(text.c_str()) + 3;
   for (const float value : values) ASSERT_EQ(std::strtof(position, &position), value);
   EXPECT_STREQ(position, "\n");
+}
+
+TEST_F(ModelTest, PublicTableOutlivesItsModelAndChecksItsArguments) {
+  write_model<int64_t>("sums:int64:2:add", 3, {{4, {INT64_MIN, 1}}, {9, {2, 3}}});
+  const Result<ModelTable> table = spotps::Model::open(directory_)->find_table("sums");
+  EXPECT_THAT(spotps::Model::open(directory_)->find_table("sum").status().message(),
+              HasSubstr("has no table \"sum\"; its tables are sums"));
+  std::filesystem::remove_all(directory_);
+  const std::vector<uint64_t> keys = {9, 5, 4};
+  std::vector<int64_t> values(6, -1);
+  ASSERT_TRUE(table->read_rows(keys, values).ok());
+  EXPECT_THAT(values, testing::ElementsAre(2, 3, 0, 0, INT64_MIN, 1));
+  std::vector<float> floats(6);
+  EXPECT_EQ(table->read_rows(keys, floats).code(), ErrorCode::kInvalidArgument);
+  EXPECT_THAT(table->read_rows(keys, std::span(values).first(5)).message(),
+              HasSubstr("has 5 elements of type int64; expected 6"));
 }
 
 TEST_F(ModelTest, IndexFindsEveryRowAndNoOther) {
