@@ -44,6 +44,12 @@ class UpdateBatch {
                          std::span<const std::byte> rows,
                          protocol::Operation operation = protocol::Operation::kAssign);
 
+  // As Operation::kAssign, with rows of row_bytes or of server_row_bytes. Requires a valid table.
+  void add_loaded_rows(TableId table, std::span<const uint64_t> keys,
+                       std::span<const std::byte> rows) {
+    encode_assignments(table, protocol::Operation::kAssign, keys, rows);
+  }
+
   // As Operation::kAssignIfAbsent of a prefix of each stored row. The prefixes have equal sizes.
   Status add_initial_rows(TableId table, std::span<const uint64_t> keys,
                           std::span<const float> prefixes);

@@ -51,6 +51,13 @@ void scale_accumulators(float scale, const pb::TableSpec& table, std::byte* stat
   }
 }
 
+// Returns whether the stored 16-bit values can travel as they are.
+bool keeps_narrow_values(const pb::JobSpec& spec, const protocol::RowLayout& previous_layout,
+                         const protocol::RowLayout& layout) {
+  return previous_layout.is_narrow && layout.server_row_bytes < layout.row_bytes &&
+         previous_layout.is_float16 == layout.is_float16 && spec.init_model_scale() == 0;
+}
+
 void adjust_initial_row(const pb::JobSpec& spec, TableId table, const protocol::RowLayout& layout,
                         uint64_t key, std::byte* row) {
   if (table == kModelTable && std::ranges::binary_search(spec.init_reset_keys(), key)) {
@@ -107,11 +114,17 @@ void ModelLoader::run_attempt(uint64_t attempt_id, size_t unit_index) {
 }
 
 Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) const {
-  ASSIGN_OR_RETURN(const RecordBlock block, units_.read_unit(unit_index));
+  ASSIGN_OR_RETURN(RecordBlock block, units_.read_unit(unit_index));
   const pb::TableSpec& previous_table = units_.get_metadata().tables(block.table_index).spec();
   ASSIGN_OR_RETURN(const TableId table, find_continued_table(spec_, previous_table));
-  const protocol::RowLayout previous_layout = protocol::make_row_layout(previous_table);
-  const protocol::RowLayout& layout = runtime_->get_layout().rows[table];
+  protocol::RowLayout previous_layout = protocol::make_row_layout(previous_table);
+  protocol::RowLayout layout = runtime_->get_layout().rows[table];
+  if (keeps_narrow_values(spec_, previous_layout, layout)) {
+    previous_layout = table::make_part_layout(previous_layout);
+    layout = table::make_part_layout(layout);
+  } else {
+    widen_block(previous_table, block);
+  }
   const size_t record_bytes = table::get_record_bytes(previous_layout);
   const auto keys = std::make_unique_for_overwrite<uint64_t[]>(block.row_count);
   const base::Buffer rows(block.row_count * layout.row_bytes);
@@ -130,7 +143,7 @@ Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) co
     }
   }
   client::UpdateBatch batch(runtime_->get_layout());
-  RETURN_IF_ERROR(batch.add_assignments(table, {keys.get(), block.row_count}, rows.span()));
+  batch.add_loaded_rows(table, {keys.get(), block.row_count}, rows.span());
   return std::move(batch).encode_slices();
 }
 

@@ -31,7 +31,7 @@ static_assert(std::endian::native == std::endian::little);
 enum class Operation : uint8_t {
   kRead,    // No values.
   kUpdate,  // One update row for each key.
-  kAssign,  // One whole stored row for each key.
+  kAssign,  // One whole stored row for each key, in RowLayout or as in table/narrow_rows.h.
   // As kAssign, but a row that exists keeps its values and state. The rows of a float32 table may
   // end anywhere in their state, whose rest is then zero.
   kAssignIfAbsent,

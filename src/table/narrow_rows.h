@@ -6,13 +6,20 @@
 
 #include "base/buffer.h"
 #include "protocol/row_layout.h"
+#include "protocol/slice.h"
 
 // Servers hold the rows of a table with bfloat16_storage or float16_storage in a narrow format:
 // 16-bit values, padded with zeros to a multiple of 4 bytes, and then the rest of the row. So do
-// checkpoints, shard copies and model files. Arithmetic and slices use RowLayout. Rows may be
+// checkpoints, shard copies, model files and load units. Arithmetic uses RowLayout. Rows may be
 // unaligned.
 
 namespace spotps::table {
+
+// Returns whether block assigns rows in the narrow format.
+inline bool has_narrow_rows(const protocol::BlockHeader& block, const protocol::RowLayout& layout) {
+  return block.operation == protocol::Operation::kAssign &&
+         block.row_bytes == layout.server_row_bytes && block.row_bytes < layout.row_bytes;
+}
 
 // Exact.
 void widen_row(const protocol::RowLayout& layout, const std::byte* narrow_row, std::byte* row);

@@ -9,6 +9,21 @@ namespace {
 constexpr std::string_view kNpyMagic("\x93NUMPY\x01\x00", 8);
 constexpr size_t kDictionaryBytes = kPartHeaderBytes - kNpyMagic.size() - sizeof(uint16_t);
 
+constexpr uint32_t kFloat32ExponentMask = 0x7f800000;
+constexpr uint16_t kBfloat16ExponentMask = 0x7f80;
+constexpr uint16_t kFloat16ExponentMask = 0x7c00;
+
+template <typename Bits>
+bool are_floats_finite(const std::byte* floats, size_t float_count, Bits exponent_mask) {
+  // Unlike a bool, it lets the loop be vectorized.
+  Bits non_finite_flag = 0;
+  for (size_t index = 0; index < float_count; ++index) {
+    const auto bits = load_unaligned<Bits>(floats + index * sizeof(Bits));
+    non_finite_flag |= (bits & exponent_mask) == exponent_mask;
+  }
+  return non_finite_flag == 0;
+}
+
 std::string describe_fields(const pb::TableSpec& spec) {
   const protocol::RowLayout layout = make_part_layout(spec);
   const char* values_field = spec.value_type() == pb::INT64 ? "'values','<i8'" : "'values','<f4'";
@@ -31,8 +46,7 @@ std::string describe_fields(const pb::TableSpec& spec) {
 
 }  // namespace
 
-protocol::RowLayout make_part_layout(const pb::TableSpec& spec) {
-  protocol::RowLayout layout = protocol::make_row_layout(spec);
+protocol::RowLayout make_part_layout(protocol::RowLayout layout) {
   if (!layout.is_narrow) return layout;
   const uint32_t saved_bytes = layout.row_bytes - layout.server_row_bytes;
   layout.value_bytes = sizeof(uint16_t);
@@ -47,18 +61,27 @@ base::Buffer widen_records(const pb::TableSpec& spec, base::Buffer records) {
   return layout.is_narrow ? widen_packed_rows(layout, records.span()) : std::move(records);
 }
 
-void read_record_values(const protocol::RowLayout& part_layout, const std::byte* record,
-                        std::byte* values) {
+void read_row_values(const protocol::RowLayout& part_layout, const std::byte* row,
+                     std::byte* values) {
   const size_t dimension = part_layout.dimension;
-  record += kKeyBytes;
   if (!part_layout.is_narrow) {
-    std::memcpy(values, record, dimension * part_layout.value_bytes);
+    std::memcpy(values, row, dimension * part_layout.value_bytes);
     return;
   }
   protocol::RowLayout value_layout = part_layout;  // Of a row that has only the values.
   value_layout.row_bytes = value_layout.state_offset = dimension * sizeof(float);
   value_layout.server_row_bytes = part_layout.state_offset;
-  widen_row(value_layout, record, values);
+  widen_row(value_layout, row, values);
+}
+
+bool is_part_row_finite(const protocol::RowLayout& part_layout, const std::byte* row) {
+  if (!part_layout.is_narrow)
+    return are_floats_finite(row, part_layout.dimension + part_layout.state_count,
+                             kFloat32ExponentMask);
+  return are_floats_finite(row, part_layout.dimension,
+                           part_layout.is_float16 ? kFloat16ExponentMask : kBfloat16ExponentMask) &&
+         are_floats_finite(row + part_layout.state_offset, part_layout.state_count,
+                           kFloat32ExponentMask);
 }
 
 std::string make_part_header(const pb::TableSpec& spec, uint64_t row_count) {

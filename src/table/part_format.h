@@ -20,7 +20,10 @@ inline size_t get_record_bytes(const protocol::RowLayout& layout) {
 }
 
 // Returns where the fields of a row are in a part. If is_narrow, its values have 16 bits.
-protocol::RowLayout make_part_layout(const pb::TableSpec& spec);
+protocol::RowLayout make_part_layout(protocol::RowLayout layout);
+inline protocol::RowLayout make_part_layout(const pb::TableSpec& spec) {
+  return make_part_layout(protocol::make_row_layout(spec));
+}
 
 inline size_t get_part_record_bytes(const pb::TableSpec& spec) {
   return get_record_bytes(make_part_layout(spec));
@@ -29,9 +32,16 @@ inline size_t get_part_record_bytes(const pb::TableSpec& spec) {
 // Returns the records of a part with the rows of make_row_layout. Exact.
 base::Buffer widen_records(const pb::TableSpec& spec, base::Buffer records);
 
-// Stores the values of a part's record at values, as int64 or float32. Both may be unaligned.
-void read_record_values(const protocol::RowLayout& part_layout, const std::byte* record,
-                        std::byte* values);
+// Stores the values of a part's row at values, as int64 or float32. Both may be unaligned.
+void read_row_values(const protocol::RowLayout& part_layout, const std::byte* row,
+                     std::byte* values);
+inline void read_record_values(const protocol::RowLayout& part_layout, const std::byte* record,
+                               std::byte* values) {
+  read_row_values(part_layout, record + kKeyBytes, values);
+}
+
+// Requires a table of float32 values.
+bool is_part_row_finite(const protocol::RowLayout& part_layout, const std::byte* row);
 
 // A part's records are checksummed in blocks of at most this size, or of one larger record.
 constexpr size_t kPartBlockBytes = size_t{4} << 20;

@@ -184,6 +184,12 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
   const RowKernel& kernel = schema_.get_kernel(block.table);
   if (protocol::is_assignment(block.operation) || block.operation == Operation::kAssignValues)
     drop_encoded_rows(block.table);
+  if (has_narrow_rows(block, kernel.get_layout())) {
+    return modify_rows(block.table, hashes, [&](const RowBatch& batch) {
+      assign_rows(block, first_index + batch.first_index, make_part_layout(kernel.get_layout()),
+                  /*rule_version=*/0, batch);
+    });
+  }
   modify_wide_rows(block.table, hashes, rounding_seed, [&](const RowBatch& batch) {
     if (protocol::is_assignment(block.operation)) {
       return assign_rows(block, first_index + batch.first_index, kernel.get_layout(),
@@ -293,10 +299,7 @@ std::vector<std::byte> ShardRows::copy_packed_rows(uint32_t table,
     }
     keys = keys.subspan(key_count);
   }
-  const protocol::RowLayout& layout = schema_.get_kernel(table).get_layout();
-  if (!layout.is_narrow) return packed_rows;
-  const base::Buffer wide_rows = widen_packed_rows(layout, packed_rows);
-  return {wide_rows.span().begin(), wide_rows.span().end()};
+  return packed_rows;
 }
 
 std::vector<uint64_t> ShardRows::get_row_counts() const {

@@ -62,7 +62,7 @@ class ShardRows {
   Status insert_packed_rows(uint32_t table, std::span<const std::byte> packed_rows,
                             RowFormat format = RowFormat::kLayout);
 
-  // Returns the packed (key, row) pairs of those keys that have a row.
+  // Returns the packed (key, row) pairs of those keys that have a row, in RowFormat::kServer.
   std::vector<std::byte> copy_packed_rows(uint32_t table, std::span<const uint64_t> keys) const;
 
   std::vector<uint64_t> get_row_counts() const;

@@ -6,32 +6,6 @@
 #include "table/part_format.h"
 
 namespace spotps::table {
-namespace {
-
-constexpr uint32_t kFloat32ExponentMask = 0x7f800000;
-constexpr uint16_t kBfloat16ExponentMask = 0x7f80;
-constexpr uint16_t kFloat16ExponentMask = 0x7c00;
-
-template <typename Bits>
-bool are_floats_finite(const std::byte* floats, size_t float_count, Bits exponent_mask) {
-  // Unlike a bool, it lets the loop be vectorized.
-  Bits non_finite_flag = 0;
-  for (size_t index = 0; index < float_count; ++index) {
-    const auto bits = load_unaligned<Bits>(floats + index * sizeof(Bits));
-    non_finite_flag |= (bits & exponent_mask) == exponent_mask;
-  }
-  return non_finite_flag == 0;
-}
-
-bool is_row_finite(const protocol::RowLayout& layout, const std::byte* row) {
-  if (!layout.is_narrow)
-    return are_floats_finite(row, layout.dimension + layout.state_count, kFloat32ExponentMask);
-  return are_floats_finite(row, layout.dimension,
-                           layout.is_float16 ? kFloat16ExponentMask : kBfloat16ExponentMask) &&
-         are_floats_finite(row + layout.state_offset, layout.state_count, kFloat32ExponentMask);
-}
-
-}  // namespace
 
 std::string make_part_name(size_t part_index, size_t table_count, protocol::ShardId shard,
                            std::string_view name_suffix) {
@@ -132,7 +106,7 @@ class ShardWriter::PartWriter {
   Status check_finite(std::span<const std::byte> records) const {
     if (spec_.value_type() != pb::FLOAT32) return {};
     for (size_t offset = 0; offset < records.size(); offset += record_bytes_) {
-      if (is_row_finite(layout_, &records[offset + kKeyBytes])) continue;
+      if (is_part_row_finite(layout_, &records[offset + kKeyBytes])) continue;
       return make_error(kValueNotFinite,
                         "training diverged: key {} of table {} has a value or an optimizer state "
                         "that is not finite",

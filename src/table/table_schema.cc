@@ -8,6 +8,8 @@
 #include "base/vectorize.h"
 #include "protocol/quantized_rows.h"
 #include "protocol/update_rules.h"
+#include "table/narrow_rows.h"
+#include "table/part_format.h"
 
 namespace spotps::table {
 namespace {
@@ -40,6 +42,16 @@ bool has_value(const protocol::Block& block, Predicate predicate) {
     if (predicate(values[index])) return true;
   }
   return false;
+}
+
+Status validate_narrow_rows(const protocol::Block& block, const protocol::RowLayout& part_layout,
+                            const std::string& table_name) {
+  for (size_t index = 0; index < block.key_count; ++index) {
+    if (is_part_row_finite(part_layout, block.values + index * block.row_bytes)) continue;
+    return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains NaN or infinity",
+                      table_name);
+  }
+  return {};
 }
 
 // Operation::kRenew.
@@ -269,6 +281,8 @@ Status TableSchema::validate_block_values(const protocol::Block& block) const {
   }
   const bool is_update = !protocol::is_assignment(block.operation);
   const protocol::RowLayout& layout = kernel.get_layout();
+  if (has_narrow_rows(block, layout))
+    return validate_narrow_rows(block, make_part_layout(layout), name);
   const bool has_prefixes = has_row_prefixes(block, layout);
   size_t expected_row_bytes = is_update ? layout.push_bytes : layout.row_bytes;
   if (compact_kernel != nullptr) expected_row_bytes = compact_kernel->get_row_bytes(block);

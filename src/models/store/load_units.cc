@@ -96,11 +96,10 @@ Result<RecordBlock> LoadUnits::read_unit(size_t unit_index) const {
   if (whole_model_) return whole_model_blocks_[block_indexes_[unit_index]];
   const BlockAddress& address = addresses_[block_indexes_[unit_index]];
   const pb::ModelTable& table = get_metadata().tables(address.table_index);
-  ASSIGN_OR_RETURN(base::Buffer records,
+  ASSIGN_OR_RETURN(const base::Buffer records,
                    read_part_block(*files_.directory, table.spec(), table.parts(address.part_index),
                                    address.block_index));
-  records = table::widen_records(table.spec(), std::move(records));
-  const size_t record_bytes = table::get_record_bytes(protocol::make_row_layout(table.spec()));
+  const size_t record_bytes = table::get_part_record_bytes(table.spec());
   return RecordBlock{.table_index = static_cast<size_t>(address.table_index),
                      .row_count = records.size() / record_bytes,
                      .ranges = {records.span()},

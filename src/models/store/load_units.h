@@ -52,7 +52,7 @@ class LoadUnits {
   const pb::ModelMetadata& get_metadata() const { return files_.metadata; }
   size_t get_unit_count() const { return block_indexes_.size(); }
 
-  // Verifies the records, and returns them with the rows of make_row_layout. Errors name the file.
+  // Verifies the records, whose rows have make_part_layout. Errors name the file.
   Result<RecordBlock> read_unit(size_t unit_index) const;
 
  private:

@@ -6,6 +6,13 @@
 
 namespace spotps::models {
 
+void widen_block(const pb::TableSpec& spec, RecordBlock& block) {
+  // Only the blocks of model format 1, which has no narrow rows, lack storage.
+  if (block.storage.empty()) return;
+  block.storage = table::widen_records(spec, std::move(block.storage));
+  block.ranges = {block.storage.span()};
+}
+
 std::vector<RecordBlock> cut_record_blocks(const StoredModel& model, size_t max_block_bytes) {
   std::vector<RecordBlock> blocks;
   for (int table_index = 0; table_index < model.get_metadata().tables_size(); ++table_index) {

@@ -15,6 +15,9 @@ struct RecordBlock {
   base::Buffer storage;
 };
 
+// Gives the records of a result of LoadUnits::read_unit the rows of make_row_layout.
+void widen_block(const pb::TableSpec& spec, RecordBlock& block);
+
 // Cuts the model's records, in order, into non-empty blocks of at most max_block_bytes, or of one
 // record if that is larger.
 std::vector<RecordBlock> cut_record_blocks(const StoredModel& model, size_t max_block_bytes);

@@ -68,8 +68,8 @@ Result<std::vector<uint64_t>> decode_lookup_keys(const Request& request, const p
 // Returns the payload of a LookupReply. records are those of a subsequence of keys.
 base::Buffer gather_values(const pb::TableSpec& spec, std::span<const uint64_t> keys,
                            std::span<const std::byte> records) {
-  const protocol::RowLayout layout = protocol::make_row_layout(spec);
-  const size_t byte_count = size_t{layout.dimension} * layout.value_bytes;
+  const protocol::RowLayout layout = table::make_part_layout(spec);
+  const size_t byte_count = layout.state_offset;
   base::Buffer values(keys.size() * byte_count);
   std::ranges::fill(values.span(), std::byte{0});
   for (size_t index = 0; !records.empty(); ++index) {
@@ -303,7 +303,7 @@ Status ExportService::handle_lookup_request(const Request& request) {
     std::vector<std::byte> records = rows.copy_packed_rows(header.table(), keys);
     if (!header.reads_initial_rows()) {
       records.resize(
-          table::keep_exported_records(table_spec, protocol::make_row_layout(table_spec), records)
+          table::keep_exported_records(table_spec, table::make_part_layout(table_spec), records)
               .size());
     }
     loop_runner([this, request, values = gather_values(table_spec, keys, records)] {

@@ -41,16 +41,22 @@ Status fetch_rows(
     absl::FunctionRef<std::span<const uint64_t>(protocol::ShardId)> get_hashes,
     absl::FunctionRef<void(std::span<const uint64_t>, const std::byte*)> store_values) {
   const size_t max_key_count = table::get_max_lookup_key_count(job.spec().tables(table));
-  const size_t value_bytes = job.spec().tables(table).dimension() * sizeof(float);
+  const protocol::RowLayout layout = table::make_part_layout(job.spec().tables(table));
+  const size_t value_bytes = layout.dimension * sizeof(float);
   return process_shards(options, job, base::kIoThreadCount, [&](ShardHolder& holder) {
     const std::span<const uint64_t> hashes = get_hashes(holder.shard);
     for (size_t first_index = 0; first_index < hashes.size(); first_index += max_key_count) {
       const size_t key_count = std::min(hashes.size() - first_index, max_key_count);
       ASSIGN_OR_RETURN(
-          const base::Buffer values,
+          const base::Buffer rows,
           fetch_values(holder, version, table, hashes.subspan(first_index, key_count)));
-      if (values.size() != key_count * value_bytes)
+      if (rows.size() != key_count * layout.state_offset)
         return holder.report_failure("values are missing");
+      const base::Buffer values = layout.is_narrow ? base::Buffer(key_count * value_bytes) : rows;
+      for (size_t index = 0; layout.is_narrow && index < key_count; ++index) {
+        table::read_row_values(layout, rows.data() + index * layout.state_offset,
+                               values.data() + index * value_bytes);
+      }
       std::vector<uint64_t> batch(key_count);
       std::ranges::transform(hashes.subspan(first_index, key_count), batch.begin(),
                              protocol::restore_key);
@@ -203,7 +209,8 @@ Result<ModelSubset> read_model_subset(const RunOptions& options, const pb::JobSp
   DenseRows dense_rows(metadata.model_settings(), spec);
   const auto read_unit = [&](uint64_t unit_index) {
     RETURN_IF_ERROR(options.check_interrupt());
-    ASSIGN_OR_RETURN(const models::RecordBlock block, units.read_unit(unit_index));
+    ASSIGN_OR_RETURN(models::RecordBlock block, units.read_unit(unit_index));
+    models::widen_block(metadata.tables(block.table_index).spec(), block);
     const size_t record_bytes = table::get_record_bytes(
         protocol::make_row_layout(metadata.tables(block.table_index).spec()));
     for (const std::span<const std::byte> records : block.ranges) {

@@ -174,6 +174,29 @@ TEST_P(NarrowTableTest, BothFormatsRestoreTheSameRows) {
   }
 }
 
+TEST_P(NarrowTableTest, NarrowAssignmentsAreExactAndMustBeFinite) {
+  const std::string records = read_rows(train_rows(true), RowFormat::kServer);
+  const size_t record_bytes = records.size() / kKeyCount;
+  std::vector<uint64_t> keys(kKeyCount);
+  std::string rows;
+  for (size_t index = 0; index < kKeyCount; ++index) {
+    std::memcpy(&keys[index], &records[index * record_bytes], sizeof(uint64_t));
+    rows += records.substr(index * record_bytes + 8, record_bytes - 8);
+  }
+  const auto encode_rows = [&] {
+    return protocol::decode_slices(protocol::encode_slice(0, 0, protocol::Operation::kAssign, keys,
+                                                          std::as_bytes(std::span(rows))))
+        ->front();
+  };
+  if (GetParam() == 1) return;  // Its narrow row has the size of a wide one.
+  ASSERT_EQ(schema_.validate_update(encode_rows()).message(), "");
+  const auto copy = make_rows();
+  copy->apply_slice(encode_rows(), 0);
+  EXPECT_TRUE(read_rows(copy, RowFormat::kServer) == records);
+  rows.replace(2, 2, "\x80\x7f");
+  EXPECT_NE(schema_.validate_update(encode_rows()).message().find("infinity"), std::string::npos);
+}
+
 INSTANTIATE_TEST_SUITE_P(Dimensions, NarrowTableTest, testing::Values(1, 3, 16, 301));
 
 }  // namespace
