@@ -5,202 +5,13 @@
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
-#include <spdlog/sinks/base_sink.h>
-#include <spdlog/spdlog.h>
 
-#include "client/update_batch.h"
+#include "simulation/loaded_cluster.h"
 
 namespace spotps::simulation {
 namespace {
 
-constexpr size_t kWorkerCount = 8;
-constexpr uint64_t kKeyCount = 40'000;
-constexpr uint64_t kKeysPerUnit = 200;
 constexpr size_t kPlainServerIndex = 4;  // Its machine has no coordinator.
-
-// Pulls and updates kKeysPerUnit rows in each unit.
-class LoadWorker {
- public:
-  LoadWorker(SimulatedCluster& cluster, const std::string& name, uint64_t key_count)
-      : simulator_(cluster.simulator),
-        key_count_(key_count),
-        process_(simulator_, name),
-        session_({.coordinators = {cluster.coordinators[0].name, cluster.coordinators[1].name,
-                                   cluster.coordinators[2].name},
-                  .name = name},
-                 process_, cluster.network.add_process(process_, net::PeerRole::kWorker)),
-        layout_(cluster.get_job_state().get_spec()) {
-    session_.start({.on_granted = [this] { start_next_attempt(); }});
-  }
-
- private:
-  void start_next_attempt() {
-    const std::optional<client::Grant> grant =
-        keys_.empty() ? session_.start_next_attempt() : std::nullopt;
-    if (!grant) return;
-    const uint64_t first_key = simulator_.draw_integer(0, key_count_);
-    while (keys_.size() < kKeysPerUnit) keys_.push_back(base::mix64(first_key + keys_.size()));
-    session_.pull(grant->attempt_id,
-                  client::PullPlan::create(layout_, kWeightTable, keys_)->encode_reads(),
-                  [this, attempt_id = grant->attempt_id](const Result<client::PulledValues>&) {
-                    process_.post_after(simulator_.draw_duration(80ms, 120ms),
-                                        [=, this] { push_update(attempt_id); });
-                  });
-  }
-
-  void push_update(protocol::AttemptId attempt_id) {
-    client::UpdateBatch batch(layout_);
-    const std::vector<float> gradients(keys_.size(), 1);
-    SPOTPS_CHECK(batch.add_updates<float>(kWeightTable, keys_, gradients).ok());
-    session_.push(attempt_id, *std::move(batch).encode_slices(), {},
-                  [](const Result<PushOutcome>&) {});
-    keys_.clear();
-    start_next_attempt();
-  }
-
-  Simulator& simulator_;
-  const uint64_t key_count_;
-  SimulatedProcess process_;
-  client::WorkerSession session_;
-  const client::JobLayout layout_;
-  std::vector<uint64_t> keys_;  // Of the running attempt.
-};
-
-// Prints the nodes' log lines with the virtual time.
-class TimedLogSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
- public:
-  explicit TimedLogSink(const Simulator& simulator) : simulator_(simulator) {}
-
- private:
-  void sink_it_(const spdlog::details::log_msg& line) override {
-    fmt::print("{:.2f} {}\n", base::to_seconds(simulator_.now().time_since_epoch()), line.payload);
-  }
-  void flush_() override {}
-
-  const Simulator& simulator_;
-};
-
-struct Throughput {
-  double relative_rate = 0;
-  double max_gap_seconds = 0;  // Between commits.
-};
-
-class LoadedClusterTest : public testing::Test {
- protected:
-  explicit LoadedClusterTest(const ClusterShape& shape = make_shape(),
-                             uint64_t key_count = kKeyCount)
-      : cluster(simulator, shape) {
-    spdlog::set_default_logger(
-        std::make_shared<spdlog::logger>("", std::make_shared<TimedLogSink>(simulator)));
-    spdlog::set_level(std::getenv("SPOTPS_TRACE_SIMULATION") ? spdlog::level::info
-                                                             : spdlog::level::off);
-    EXPECT_TRUE(cluster.start_job());
-    simulator.run_for(1s);
-    while (workers.size() < kWorkerCount)
-      workers.emplace_back(cluster, fmt::format("load{}", workers.size()), key_count);
-    simulator.run_for(10s);
-    const Host& server = cluster.servers.front();
-    const Link& link = cluster.network.links[server.name];
-    server.disk->written_bytes = 0;
-    simulator.run_for(5s);
-    link_bytes_per_second = link.received_bytes / 5.0;
-    disk_bytes_per_second = server.disk->written_bytes / 5.0;
-    set_link_utilization(0.8);
-    normal_rate = measure_throughput(10s).relative_rate;
-  }
-
-  static ClusterShape make_shape() {
-    ClusterShape shape{.server_count = 6,
-                       .worker_count = 0,
-                       .shard_count = 24,
-                       .partition_count = 2 * kWorkerCount,
-                       .clock_count = 1000,
-                       .staleness_bound = 3};
-    shape.server_options.checkpoint_wal_bytes = 2 << 20;
-    shape.server_options.wal_segment_bytes = 64 << 10;
-    shape.server_options.snapshot_chunk_bytes = 4096;
-    shape.server_options.table_segment_bytes = 16384;
-    return shape;
-  }
-
-  void set_link_utilization(double utilization) {
-    for (const Host& server : cluster.servers) {
-      cluster.network.links[server.name].bytes_per_second = link_bytes_per_second / utilization;
-    }
-  }
-
-  Throughput measure_throughput(base::Duration duration) {
-    const auto count_units = [this] { return cluster.get_job_state().get_committed_unit_count(); };
-    const uint64_t first_unit_count = count_units();
-    uint64_t logged_unit_count = first_unit_count;
-    base::Duration gap{};
-    base::Duration max_gap{};
-    for (base::Duration elapsed_time = 10ms; elapsed_time <= duration; elapsed_time += 10ms) {
-      const uint64_t unit_count = count_units();
-      simulator.run_for(10ms);
-      gap = count_units() == unit_count ? gap + 10ms : 0ms;
-      max_gap = std::max(max_gap, gap);
-      if (gap == 4s && cluster.find_active_coordinator()->coordinator != nullptr) {
-        spdlog::info("{}; {}", get_status().wait_reason(),
-                     cluster.get_job_state().get_shard_map().ShortDebugString());
-      }
-      if (elapsed_time % 1s != 0s) continue;
-      spdlog::info("{} units/s", count_units() - std::exchange(logged_unit_count, count_units()));
-    }
-    EXPECT_EQ(simulator.get_violation(), "");
-    const Throughput throughput{
-        (count_units() - first_unit_count) / base::to_seconds(duration) / normal_rate,
-        base::to_seconds(max_gap)};
-    if (normal_rate != 1) {
-      fmt::print("{:.0f}% of the normal rate, longest gap {:.2f} s\n",
-                 100 * throughput.relative_rate, throughput.max_gap_seconds);
-    }
-    return throughput;
-  }
-
-  size_t find_active_index() {
-    const std::string& name = cluster.find_active_coordinator()->name;
-    return std::ranges::find(cluster.coordinators, name, &Host::name) -
-           cluster.coordinators.begin();
-  }
-
-  pb::JobStatus get_status() {
-    return cluster.find_active_coordinator()->coordinator->get_status(false);
-  }
-
-  // Holds all traffic of these hosts for duration, also that to the store.
-  void stall_hosts(const std::vector<std::string>& names, base::Duration duration) {
-    for (const std::string& name : names) {
-      cluster.store.loss_probabilities[name] = 1;
-      for (const std::string& peer : cluster.network.list_names()) {
-        cluster.network.cut_link(name, peer);
-        cluster.network.cut_link(peer, name);
-      }
-    }
-    simulator.run_for(duration);
-    cluster.network.heal_all_links();
-    cluster.store.loss_probabilities.clear();
-  }
-
-  void expect_no_running_server_lost() {
-    const pb::JobStatus status = get_status();
-    for (const pb::ServerStatus& server : status.servers()) {
-      if (std::ranges::find(cluster.servers, server.name(), &Host::name)->process == nullptr)
-        continue;
-      EXPECT_EQ(server.last_error(), "") << server.name();
-    }
-  }
-
-  // --gtest_shuffle --gtest_repeat=N runs other seeds.
-  Simulator simulator{GTEST_FLAG_GET(shuffle)
-                          ? static_cast<uint64_t>(testing::UnitTest::GetInstance()->random_seed())
-                          : 1};
-  SimulatedCluster cluster;
-  std::deque<LoadWorker> workers;
-  double normal_rate = 1;
-  double link_bytes_per_second = 0;
-  double disk_bytes_per_second = 0;
-};
 
 struct DegradationCase {
   const char* name;
@@ -437,7 +248,7 @@ TEST_F(LoadedClusterTest, AServerOfHalfTheSpeedKeepsHalfTheReplicasAcrossAFailov
 // Each server's periodic checkpoints take about 10 s.
 class LargeCheckpointTest : public LoadedClusterTest {
  protected:
-  LargeCheckpointTest() : LoadedClusterTest(make_large_shape(), /*key_count=*/2'000'000) {
+  LargeCheckpointTest() : LoadedClusterTest(make_large_shape(), {.key_count = 2'000'000}) {
     set_link_utilization(0.1);
   }
 

@@ -135,6 +135,7 @@ base::Duration SimulatedNetwork::draw_link_delay(const std::string& name, bool i
   // The rest of the backlog is in the buffers of other connections.
   base::Duration delay = idle_time - simulator_.now();
   if (payload_bytes == 0) delay = std::min(delay, kMaxRouterQueueDelay);
+  delay += link.delay;
   for (base::Duration timeout = 200ms; timeout < 10s && simulator_.draw_boolean(link.packet_loss);
        timeout *= 2) {
     delay += timeout;

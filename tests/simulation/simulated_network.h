@@ -32,6 +32,7 @@ struct NetworkFaults {
 struct Link {
   double bytes_per_second = INFINITY;  // Of payloads, in each direction.
   double packet_loss = 0;
+  base::Duration delay{};  // In each direction.
   uint64_t received_bytes = 0;
   base::TimePoint inbound_idle_time;
   base::TimePoint outbound_idle_time;

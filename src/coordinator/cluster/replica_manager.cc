@@ -164,7 +164,7 @@ void ReplicaManager::make_first_map() {
   // Nothing has been computed yet, so a silent server is worth a longer wait than usual.
   for (protocol::ServerId server_id = 0; server_id < server_count; ++server_id) {
     const ServerHealth& server = servers_.get_servers()[server_id];
-    if (server.liveness != Liveness::kLive && !server.is_port_closed &&
+    if ((server.liveness != Liveness::kLive || server.is_suspected) && !server.is_port_closed &&
         server.silence_duration < rpc::kReassignmentDeadline) {
       pause_reason_ =
           fmt::format("waiting for server {}, which has started but sends no heartbeats",

@@ -15,6 +15,12 @@ bool is_awaited(const pb::ShardMap& map, protocol::ServerId server_id) {
   });
 }
 
+bool is_minority_zone(const pb::ShardMap& map, std::string_view zone) {
+  return !zone.empty() &&
+         2 * std::ranges::count(map.servers(), zone, &pb::ShardMap::Server::zone) <=
+             map.servers_size();
+}
+
 }  // namespace
 
 void ServerMonitor::reset() {
@@ -164,19 +170,26 @@ void ServerMonitor::record_commits(const protocol::JobState& state) {
   }
 }
 
+// One fault explains the silence of one machine, or of one zone that has at most half of the
+// servers. The other zones have a replica of every shard, so nothing is gained by a wait.
 void ServerMonitor::record_shared_silence(const pb::ShardMap& map) {
   const base::TimePoint now = context_.get_running_time();
   std::vector<int> silent_ids;
   std::set<std::string_view> silent_machines;
+  std::set<std::string_view> silent_zones;
   for (int server_id = 0; server_id < std::min<int64_t>(map.servers_size(), std::ssize(servers_));
        ++server_id) {
     if (servers_[server_id].liveness != Liveness::kLost &&
         contacts_[server_id].detector.is_unresponsive(now)) {
       silent_ids.push_back(server_id);
       silent_machines.insert(map.servers(server_id).machine());
+      silent_zones.insert(map.servers(server_id).zone());
     }
   }
-  if (silent_machines.size() < 2) return;
+  if (silent_machines.size() < 2 ||
+      (silent_zones.size() == 1 && is_minority_zone(map, *silent_zones.begin()))) {
+    return;
+  }
   for (const int server_id : silent_ids) {
     contacts_[server_id].detector.record_shared_silence(now);
     servers_[server_id].is_silence_shared = true;

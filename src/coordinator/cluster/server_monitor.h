@@ -23,7 +23,7 @@ struct ServerHealth {
   // It is lost, and for a while its machine has neither accepted nor refused a connection.
   bool is_machine_unreachable = false;
   bool is_suspected = false;
-  bool is_silence_shared = false;  // It and a server of another machine fell silent together.
+  bool is_silence_shared = false;  // No fault of one machine or zone explains its silence.
   base::Duration silence_duration{};
   base::Duration log_delay{};  // For how long it has not reported some durable batch.
   // When it last reported an overload with a scarce resource.

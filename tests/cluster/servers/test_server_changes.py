@@ -234,8 +234,6 @@ def test_large_pull_completes_over_slow_links(cluster, start_process):
                                 "the first commit", timeout_seconds=90)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the first shard map includes silent servers that are not lost yet")
 def test_job_starts_without_servers_that_became_silent_while_it_waited(cluster):
     servers = [cluster.start_server(name) for name in "abcd"]
     cluster.start_worker(1)
