@@ -39,7 +39,7 @@ KEY_EXPONENT = 0.767
 PARTS = ["sparse", "total", "replay"]
 # As in src/models/dcn/planner.cc. Servers start the pulls of a job with windows without delay.
 REPLAY_TABLES = [
-    "embeddings:float32:16:rowwise-adagrad:initial_stddev=0.1:storage=float16:wire=int4",
+    "embeddings:float32:16:rowwise-adagrad:initial_stddev=0.1:storage=float16:wire=int2",
     "dense:float32:64:muon"]
 POLL_INTERVAL_SECONDS = 0.25
 COST_NAMES = ["network B", "disk B", "server us", "worker us"]

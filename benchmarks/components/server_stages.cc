@@ -166,7 +166,10 @@ class RowBenchmark {
     if (bit_count != 0) {
       operation =
           is_read ? protocol::Operation::kReadQuantized : protocol::Operation::kUpdateQuantized;
-      row_bytes = layout_.get_quantized_updates(bit_count).get_row_bytes();
+      if (layout_.has_dithered_wire)
+        operation =
+            is_read ? protocol::Operation::kReadDithered : protocol::Operation::kUpdateDithered;
+      row_bytes = layout_.get_quantized_rows(operation, bit_count).get_row_bytes();
     }
     const auto values = std::span(values_).first(keys.size() * row_bytes);
     return protocol::decode_slices(protocol::encode_slice(0, 0, operation, keys, values, bit_count))

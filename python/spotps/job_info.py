@@ -22,7 +22,7 @@ class TableInfo:
     optimizer: str
     initial_row_count: int  # The rows that a warm start has loaded.
     expiry_run_count: int = 0  # 0 if rows do not expire.
-    is_quantized: bool = False  # Its wire is int8 or int4.
+    is_quantized: bool = False  # Its wire is int8, int4 or int2.
 
 
 @dataclass(frozen=True)

@@ -42,8 +42,7 @@ SPOTPS_VECTORIZED bool are_hashes_of_keys(std::span<const uint64_t> hashes, cons
 }  // namespace
 
 KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count,
-                           size_t pull_bytes, Duplicates duplicates,
-                           protocol::Operation read_operation, uint8_t bit_count)
+                           const BlockFormat& read_format, Duplicates duplicates)
     : indexes_(std::make_unique_for_overwrite<uint32_t[]>(keys.size())) {
   thread_local SortMemory memory;
   KeyList& list = memory.list;
@@ -66,9 +65,7 @@ KeyPartition::KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint3
     total_count += count;
   });
   list.hashes.resize(total_count);
-  const BlockFormat format = {
-      .operation = read_operation, .row_bytes = pull_bytes, .bit_count = bit_count};
-  slices_ = KeySlices(table, {&list, 1}, {&format, 1});
+  slices_ = KeySlices(table, {&list, 1}, {&read_format, 1});
   if (keys.size() > kMaxRetainedKeyCount) memory = {};
 }
 

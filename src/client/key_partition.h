@@ -15,11 +15,13 @@ class KeyPartition {
   // Which of equal keys the list has.
   enum class Duplicates { kKeepAll, kKeepFirst, kKeepLast };
 
-  // Requires fewer than 2^32 keys. pull_bytes is that of the table's layout.
+  // Requires fewer than 2^32 keys.
   KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count,
-               size_t pull_bytes, Duplicates duplicates = Duplicates::kKeepAll,
-               protocol::Operation read_operation = protocol::Operation::kRead,
-               uint8_t bit_count = 0);
+               const BlockFormat& read_format, Duplicates duplicates = Duplicates::kKeepAll);
+  // pull_bytes is that of the table's layout.
+  KeyPartition(uint32_t table, std::span<const uint64_t> keys, uint32_t shard_count,
+               size_t pull_bytes, Duplicates duplicates = Duplicates::kKeepAll)
+      : KeyPartition(table, keys, shard_count, BlockFormat{.row_bytes = pull_bytes}, duplicates) {}
 
   const KeySlices& get_slices() const { return slices_; }
   uint32_t get_table() const { return slices_.get_table(); }

@@ -53,6 +53,7 @@ KeySlices::KeySlices(uint32_t table, std::span<const KeyList> lists,
     for (size_t index = 0; index < list_count_; ++index) {
       const size_t count = slice_headers[index].key_count;
       writer.write_hashes(index, {lists[index].hashes.data() + offsets[index], count});
+      writer.set_first_seed(index, read_formats[index].first_seed + offsets[index]);
       offsets[index] += count;
       read_blocks_.emplace_back(writer.get_block(index)).row_bytes = read_formats[index].row_bytes;
     }
@@ -128,6 +129,7 @@ std::vector<base::Buffer> KeySlices::encode_writes(std::span<const BlockFormat> 
     for (size_t index = 0; index < list_count_; ++index) {
       const size_t block = read_index * list_count_ + index;
       writer.copy_keys(index, read_blocks_[block]);
+      writer.set_first_seed(index, formats[index].first_seed + first_key_indexes[block]);
       write_rows({index, first_key_indexes[block], headers[block].key_count,
                   writer.get_values(index), block});
     }

@@ -29,6 +29,7 @@ struct BlockFormat {
   size_t row_bytes = 0;  // Of the reply, in a read.
   protocol::Precision precision = protocol::Precision::kFloat32;
   uint8_t bit_count = 0;
+  uint64_t first_seed = 0;  // Key i of a dithered list has the seed first_seed + i.
 };
 
 // The rows of consecutive keys of a list, in a reply or in a slice.

@@ -7,33 +7,28 @@ namespace spotps::client {
 
 Result<PullPlan> PullPlan::create(const JobLayout& layout, TableId table,
                                   std::span<const uint64_t> keys, protocol::Operation operation,
-                                  uint32_t bit_count) {
+                                  uint32_t bit_count, uint64_t seed) {
   RETURN_IF_ERROR(layout.check_table(table));
-  if (operation == protocol::Operation::kRead && layout.rows[table].pull_bit_count != 0) {
-    operation = protocol::Operation::kReadQuantized;
-    bit_count = layout.rows[table].pull_bit_count;
+  const protocol::RowLayout& row = layout.rows[table];
+  if (operation == protocol::Operation::kRead && row.pull_bit_count != 0) {
+    operation = row.has_dithered_wire ? protocol::Operation::kReadDithered
+                                      : protocol::Operation::kReadQuantized;
+    bit_count = row.pull_bit_count;
   }
   if (bit_count != 0) RETURN_IF_ERROR(layout.check_quantization(table, bit_count));
-  const size_t max_key_count =
-      kMaxRequestBytes / (sizeof(uint64_t) + layout.rows[table].pull_bytes);
+  const size_t max_key_count = kMaxRequestBytes / (sizeof(uint64_t) + row.pull_bytes);
   if (keys.size() > max_key_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "a pull of table \"{}\" has {} keys; expected at most {}",
                       layout.info.tables[table].name, keys.size(), max_key_count);
   }
-  return PullPlan(layout, table, keys, operation,
-                  protocol::is_quantized(operation) ? bit_count : 0);
+  BlockFormat format = {.operation = operation, .row_bytes = row.pull_bytes, .first_seed = seed};
+  if (protocol::is_quantized(operation)) {
+    format.bit_count = bit_count;
+    format.row_bytes = row.get_quantized_rows(operation, bit_count).get_row_bytes();
+  }
+  return PullPlan(layout, table, keys, format);
 }
-
-PullPlan::PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys,
-                   protocol::Operation operation, uint32_t bit_count)
-    : layout_(&layout),
-      bit_count_(bit_count),
-      partition_(table, keys, layout.shard_count,
-                 bit_count == 0
-                     ? layout.rows[table].pull_bytes
-                     : protocol::get_quantized_row_bytes(layout.rows[table].dimension, bit_count),
-                 KeyPartition::Duplicates::kKeepAll, operation, bit_count) {}
 
 template <typename Value>
 Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> values,
@@ -44,12 +39,13 @@ Status PullPlan::decode_values(const PulledValues& pulled, std::span<Value> valu
   const protocol::RowLayout& row = layout_->rows[table];
   const auto replies = std::span(pulled.values).subspan(first_read_index);
   if constexpr (std::is_same_v<Value, float>) {
-    if (bit_count_ != 0) {
+    if (protocol::is_quantized(format_.operation)) {
       partition_.get_slices().decode_replies(
           replies,
           [&](RowRange<const std::byte> range) {
-            scatter_quantized_rows(row.get_quantized_reads(bit_count_), range.rows,
-                                   partition_.get_indexes(range), values.data());
+            scatter_quantized_rows(row.get_quantized_rows(format_.operation, format_.bit_count),
+                                   range.rows, partition_.get_indexes(range),
+                                   format_.first_seed + range.first_key_index, values.data());
           },
           parallelism);
       return {};

@@ -12,11 +12,11 @@ namespace spotps::client {
 class PullPlan {
  public:
   // operation is kRead, kReadExported, or kReadQuantized with a bit_count. kRead takes the
-  // table's wire format.
+  // table's wire format, which seed may dither.
   static Result<PullPlan> create(const JobLayout& layout, TableId table,
                                  std::span<const uint64_t> keys,
                                  protocol::Operation operation = protocol::Operation::kRead,
-                                 uint32_t bit_count = 0);
+                                 uint32_t bit_count = 0, uint64_t seed = 0);
 
   // Returns a read for each shard that has some of the keys.
   std::vector<ShardRead> encode_reads() const { return partition_.get_slices().get_reads(); }
@@ -31,10 +31,11 @@ class PullPlan {
 
  private:
   PullPlan(const JobLayout& layout, TableId table, std::span<const uint64_t> keys,
-           protocol::Operation operation, uint32_t bit_count);
+           const BlockFormat& format)
+      : layout_(&layout), format_(format), partition_(table, keys, layout.shard_count, format) {}
 
   const JobLayout* layout_;
-  uint32_t bit_count_;  // 0 unless the rows are quantized.
+  BlockFormat format_;
   KeyPartition partition_;
 };
 

@@ -123,10 +123,10 @@ void gather_quantized_rows(const protocol::QuantizedRows& format, const float* a
 }
 
 void scatter_quantized_rows(const protocol::QuantizedRows& format, const std::byte* wire_rows,
-                            std::span<const uint32_t> indexes, float* array) {
+                            std::span<const uint32_t> indexes, uint64_t first_seed, float* array) {
   const size_t row_bytes = format.get_row_bytes();
   for_each_batch(format, array, indexes, [&](size_t first_row, std::span<float*> rows) {
-    format.decode_rows(wire_rows + first_row * row_bytes, rows);
+    format.decode_rows(wire_rows + first_row * row_bytes, rows, first_seed + first_row);
   });
 }
 

@@ -32,11 +32,11 @@ class RowCopier {
   std::vector<float> floats_;  // The rows of one call, which stay in the cache for the conversion.
 };
 
-// The same for quantized wire rows. Row i is rounded stochastically with the seed first_seed + i.
+// The same for quantized wire rows. Row i is rounded or dithered with the seed first_seed + i.
 void gather_quantized_rows(const protocol::QuantizedRows& format, const float* array,
                            std::span<const uint32_t> indexes, uint64_t first_seed,
                            std::byte* wire_rows);
 void scatter_quantized_rows(const protocol::QuantizedRows& format, const std::byte* wire_rows,
-                            std::span<const uint32_t> indexes, float* array);
+                            std::span<const uint32_t> indexes, uint64_t first_seed, float* array);
 
 }  // namespace spotps::client

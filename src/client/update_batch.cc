@@ -110,7 +110,9 @@ Status UpdateBatch::add_quantized_updates(TableId table, std::span<const uint64_
   RETURN_IF_ERROR(layout_->check_quantization(table, bit_count));
   RETURN_IF_ERROR(layout_->check_values(table, ValueType::kFloat32, keys.size(), values.size(),
                                         /*is_update=*/true));
-  const size_t row_bytes = layout_->rows[table].get_quantized_updates(bit_count).get_row_bytes();
+  constexpr auto kOperation = protocol::Operation::kUpdateQuantized;
+  const size_t row_bytes =
+      layout_->rows[table].get_quantized_rows(kOperation, bit_count).get_row_bytes();
   RETURN_IF_ERROR(check_request_size(keys.size() * (sizeof(uint64_t) + row_bytes)));
   RETURN_IF_ERROR(check_magnitudes(*layout_, table, values, kMaxQuantizedBits));
   const KeyPartition partition(table, keys, layout_->shard_count, row_bytes);
@@ -119,7 +121,7 @@ Status UpdateBatch::add_quantized_updates(TableId table, std::span<const uint64_
                       "a quantized update of table \"{}\" repeats a key; expected distinct keys",
                       layout_->info.tables[table].name);
   }
-  encode_quantized_rows(partition, protocol::Operation::kUpdateQuantized, bit_count, values);
+  encode_quantized_rows(partition, kOperation, kOperation, bit_count, values);
   return {};
 }
 
@@ -227,8 +229,10 @@ void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const 
   const protocol::RowLayout& row = layout_->rows[partition.get_table()];
   if constexpr (std::is_same_v<Value, float>) {
     if (row.push_bit_count != 0) {
-      return encode_quantized_rows(partition, protocol::Operation::kUpdate, row.push_bit_count,
-                                   values);
+      return encode_quantized_rows(partition, protocol::Operation::kUpdate,
+                                   row.has_dithered_wire ? protocol::Operation::kUpdateDithered
+                                                         : protocol::Operation::kUpdateQuantized,
+                                   row.push_bit_count, values);
     }
   }
   encode_rows(partition, protocol::Operation::kUpdate, row.push_bytes,
@@ -268,18 +272,20 @@ void UpdateBatch::encode_rows(const KeyPartition& partition, protocol::Operation
 }
 
 void UpdateBatch::encode_quantized_rows(const KeyPartition& partition,
-                                        protocol::Operation operation, uint32_t bit_count,
+                                        protocol::Operation operation,
+                                        protocol::Operation wire_operation, uint32_t bit_count,
                                         std::span<const float> values) {
   const protocol::QuantizedRows rows =
-      layout_->rows[partition.get_table()].get_quantized_updates(bit_count);
+      layout_->rows[partition.get_table()].get_quantized_rows(wire_operation, bit_count);
   const uint64_t first_seed = base::mix64(rounding_seed_ + encoded_rows_.size());
   const auto write_rows = [&](RowRange<std::byte> range) {
     gather_quantized_rows(rows, values.data(), partition.get_indexes(range),
                           first_seed + range.first_key_index, range.rows);
   };
-  const BlockFormat format = {.operation = protocol::Operation::kUpdateQuantized,
+  const BlockFormat format = {.operation = wire_operation,
                               .row_bytes = rows.get_row_bytes(),
-                              .bit_count = static_cast<uint8_t>(bit_count)};
+                              .bit_count = static_cast<uint8_t>(bit_count),
+                              .first_seed = first_seed};
   encoded_rows_.push_back(
       {partition.get_table(), operation,
        partition.get_key_count() * (sizeof(uint64_t) + format.row_bytes),

@@ -98,9 +98,10 @@ class UpdateBatch {
                           std::span<const uint64_t> keys, std::span<const std::byte> rows);
   void encode_rows(const KeyPartition& partition, protocol::Operation operation,
                    uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows);
-  // operation is only that of the EncodedRows.
+  // operation is that of the EncodedRows, and wire_operation that of the blocks.
   void encode_quantized_rows(const KeyPartition& partition, protocol::Operation operation,
-                             uint32_t bit_count, std::span<const float> values);
+                             protocol::Operation wire_operation, uint32_t bit_count,
+                             std::span<const float> values);
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;

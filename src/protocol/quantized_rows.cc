@@ -354,20 +354,28 @@ bool is_quantized_row_finite(const std::byte* row, uint32_t bit_count, size_t va
 
 void QuantizedRows::encode_rows(std::span<const float* const> rows,
                                 std::optional<uint64_t> first_seed, std::byte* wire_rows) const {
-  encode_values(*this, rows, first_seed, wire_rows);
   const size_t row_bytes = get_row_bytes();
+  is_dithered ? get_dithered_rows().encode_rows(rows, first_seed.value(), wire_rows, row_bytes)
+              : encode_values(*this, rows, first_seed, wire_rows);
   for (size_t row = 0; has_count && row < rows.size(); ++row) {
     const uint16_t count = base::encode_bfloat16(rows[row][value_count]);
     std::memcpy(wire_rows + (row + 1) * row_bytes - sizeof(count), &count, sizeof(count));
   }
 }
 
-void QuantizedRows::decode_rows(const std::byte* wire_rows, std::span<float* const> rows) const {
-  decode_values(*this, wire_rows, rows);
+void QuantizedRows::decode_rows(const std::byte* wire_rows, std::span<float* const> rows,
+                                uint64_t first_seed) const {
   const size_t row_bytes = get_row_bytes();
+  is_dithered ? get_dithered_rows().decode_rows(wire_rows, row_bytes, first_seed, rows)
+              : decode_values(*this, wire_rows, rows);
   for (size_t row = 0; has_count && row < rows.size(); ++row) {
     rows[row][value_count] = read_bfloat16(wire_rows + (row + 1) * row_bytes - sizeof(uint16_t));
   }
+}
+
+void QuantizedRows::add_row(const std::byte* wire_row, uint64_t seed, float* sums) const {
+  is_dithered ? get_dithered_rows().add_row(wire_row, seed, sums)
+              : add_quantized_row(wire_row, bit_count, {sums, value_count});
 }
 
 bool QuantizedRows::are_rows_finite(std::span<const std::byte> wire_rows) const {
@@ -378,10 +386,11 @@ bool QuantizedRows::are_rows_finite(std::span<const std::byte> wire_rows) const 
       is_finite &= std::isfinite(read_bfloat16(&wire_rows[offset]) * max_factor);
     }
   };
+  if (has_count) check_column(row_bytes - sizeof(uint16_t), 1);
+  if (is_dithered) return is_finite && get_dithered_rows().are_rows_finite(wire_rows, row_bytes);
   for_each_group(value_count, bit_count, [&](size_t, size_t, size_t offset) {
     check_column(offset, static_cast<float>(1 << (bit_count - 1)));
   });
-  if (has_count) check_column(row_bytes - sizeof(uint16_t), 1);
   return is_finite;
 }
 

@@ -15,6 +15,8 @@
 #include <optional>
 #include <span>
 
+#include "protocol/dithered_rows.h"
+
 namespace spotps::protocol {
 
 constexpr size_t kQuantizedGroupSize = 64;
@@ -50,19 +52,29 @@ bool is_quantized_row_finite(const std::byte* row, uint32_t bit_count, size_t va
 // Consecutive wire rows. These functions are several times faster than those above for short rows.
 struct QuantizedRows {
   size_t get_row_bytes() const {
-    return get_quantized_row_bytes(value_count, bit_count) + (has_count ? sizeof(uint16_t) : 0);
+    return (is_dithered ? get_dithered_rows().get_value_bytes()
+                        : get_quantized_row_bytes(value_count, bit_count)) +
+           (has_count ? sizeof(uint16_t) : 0);
   }
 
-  // Rounds row i to nearest, or stochastically with the seed first_seed + i.
+  // Rounds row i to nearest, or stochastically with the seed first_seed + i. Dithered rows
+  // require a seed, and the same one for their decoding.
   void encode_rows(std::span<const float* const> rows, std::optional<uint64_t> first_seed,
                    std::byte* wire_rows) const;
-  void decode_rows(const std::byte* wire_rows, std::span<float* const> rows) const;
+  void decode_rows(const std::byte* wire_rows, std::span<float* const> rows,
+                   uint64_t first_seed = 0) const;
+  // Adds the value_count values of one row.
+  void add_row(const std::byte* wire_row, uint64_t seed, float* sums) const;
   bool are_rows_finite(std::span<const std::byte> wire_rows) const;
 
   size_t value_count = 0;
   uint32_t bit_count = 0;
   // Each row ends with one more value, which travels as bfloat16: the count for admission.
   bool has_count = false;
+  bool is_dithered = false;  // The values have the format of dithered_rows.h.
+
+ private:
+  DitheredRows get_dithered_rows() const { return {value_count, bit_count}; }
 };
 
 }  // namespace spotps::protocol

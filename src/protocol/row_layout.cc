@@ -61,6 +61,7 @@ RowLayout make_row_layout(const pb::TableSpec& spec) {
   layout.push_bytes = layout.push_dimension * layout.wire_value_bytes;
   layout.pull_bit_count = spec.pull_bit_count();
   layout.push_bit_count = spec.push_bit_count();
+  layout.has_dithered_wire = spec.dithered_wire();
   return layout;
 }
 

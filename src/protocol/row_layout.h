@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "protocol/quantized_rows.h"
+#include "protocol/slice.h"
 #include "protocol/table.pb.h"
 
 namespace spotps::protocol {
@@ -41,10 +42,12 @@ struct RowLayout {
   // If not 0, clients use Operation::kReadQuantized and kUpdateQuantized instead.
   uint32_t pull_bit_count = 0;
   uint32_t push_bit_count = 0;
+  bool has_dithered_wire = false;  // Then kReadDithered and kUpdateDithered.
 
-  QuantizedRows get_quantized_reads(uint32_t bit_count) const { return {dimension, bit_count}; }
-  QuantizedRows get_quantized_updates(uint32_t bit_count) const {
-    return {dimension, bit_count, /*has_count=*/push_dimension > dimension};
+  // Requires is_quantized(operation).
+  QuantizedRows get_quantized_rows(Operation operation, uint32_t bit_count) const {
+    return {dimension, bit_count, /*has_count=*/!is_read(operation) && push_dimension > dimension,
+            is_dithered(operation)};
   }
 };
 

@@ -40,6 +40,7 @@ constexpr uint64_t round_up_to_word(uint64_t size) {
 uint64_t get_key_bytes(const BlockHeader& header) { return header.get_key_shape().get_size(); }
 
 uint64_t get_parameter_bytes(const BlockHeader& header) {
+  if (is_dithered(header.operation)) return sizeof(uint64_t);
   return header.operation == Operation::kStep ? kStepParameterBytes : 0;
 }
 
@@ -82,11 +83,11 @@ Result<BlockHeader> decode_block_header(std::span<const std::byte> bytes) {
     return make_error(ErrorCode::kDataLoss, "block header is truncated to {} bytes", bytes.size());
   }
   const auto header = load_value<BlockHeader>(bytes.data());
-  if (header.operation > Operation::kUpdateQuantized || header.precision > Precision::kFloat8 ||
+  if (header.operation > Operation::kUpdateDithered || header.precision > Precision::kFloat8 ||
       header.extra_bit_count > kMaxExtraBitCount) {
     return make_error(ErrorCode::kDataLoss,
                       "block has operation {}, precision {} and extra_bit_count {}; expected at "
-                      "most 12, 2 and 32",
+                      "most 14, 2 and 32",
                       static_cast<int>(header.operation), static_cast<int>(header.precision),
                       header.extra_bit_count);
   }
@@ -363,6 +364,11 @@ std::byte* SliceWriter::get_values(size_t block_index) const {
   return const_cast<std::byte*>(get_block(block_index).values);
 }
 
+void SliceWriter::set_first_seed(size_t block_index, uint64_t seed) {
+  if (!is_dithered(load_value<BlockHeader>(blocks_[block_index]).operation)) return;
+  std::memcpy(get_values(block_index) - sizeof(seed), &seed, sizeof(seed));
+}
+
 base::Buffer SliceWriter::finish_with_checksum() && {
   write_checksum(bytes_);
   return std::move(bytes_);
@@ -400,6 +406,7 @@ base::Buffer encode_slice(ShardId shard, uint32_t table, Operation operation,
                            .bit_count = bit_count};
   SliceWriter writer(shard, {&header, 1});
   writer.write_hashes(0, hashes);
+  writer.set_first_seed(0, 0);
   std::byte* output = writer.get_values(0);
   for (const uint32_t index : order) {
     output = std::copy_n(values.data() + index * row_bytes, row_bytes, output);

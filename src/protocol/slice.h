@@ -50,6 +50,9 @@ enum class Operation : uint8_t {
   // As kRead and kUpdate, with the wire rows of quantized_rows.h and BlockHeader::bit_count.
   kReadQuantized,
   kUpdateQuantized,
+  // The same with the rows of dithered_rows.h. The parameter is the u64 seed of the first row.
+  kReadDithered,
+  kUpdateDithered,
 };
 
 // Of the weights in a compact operation. Other operations have kFloat32, and ignore it.
@@ -60,11 +63,16 @@ constexpr size_t kStepParameterBytes = 40;
 constexpr bool is_read(Operation operation) {
   return operation == Operation::kRead || operation == Operation::kReadState ||
          operation == Operation::kReadValues || operation == Operation::kReadExported ||
-         operation == Operation::kReadQuantized;
+         operation == Operation::kReadQuantized || operation == Operation::kReadDithered;
+}
+
+constexpr bool is_dithered(Operation operation) {
+  return operation == Operation::kReadDithered || operation == Operation::kUpdateDithered;
 }
 
 constexpr bool is_quantized(Operation operation) {
-  return operation == Operation::kReadQuantized || operation == Operation::kUpdateQuantized;
+  return operation == Operation::kReadQuantized || operation == Operation::kUpdateQuantized ||
+         is_dithered(operation);
 }
 
 // Returns whether operation has stored rows.
@@ -96,6 +104,12 @@ struct Block : BlockHeader {
   HashDecoder make_decoder() const { return {get_key_shape(), keys}; }
   // Requires Operation::kStep.
   const std::byte* get_parameters() const { return values - kStepParameterBytes; }
+  // Returns 0 unless is_dithered(operation).
+  uint64_t get_first_seed() const {
+    uint64_t seed = 0;
+    if (is_dithered(operation)) std::memcpy(&seed, values - sizeof(seed), sizeof(seed));
+    return seed;
+  }
   std::span<const std::byte> get_values() const { return {values, size_t{key_count} * row_bytes}; }
 };
 
@@ -150,6 +164,9 @@ class SliceWriter {
   std::byte* get_parameters(size_t block_index) const {
     return get_values(block_index) - kStepParameterBytes;
   }
+
+  // Does nothing unless the block is dithered.
+  void set_first_seed(size_t block_index, uint64_t seed);
 
   base::Buffer finish_with_checksum() &&;
   base::Buffer finish_without_checksum() && { return std::move(bytes_); }

@@ -47,11 +47,15 @@ struct WireFormat {
   bool is_bfloat16 = false;
   uint32_t pull_bit_count = 0;
   uint32_t push_bit_count = 0;
+  bool is_dithered = false;
 };
 
 // The rounding errors of updates average out, unlike those of pulled values.
-constexpr auto kWireFormats = std::to_array<WireFormat>(
-    {{"float32"}, {"bfloat16", true}, {"int8", false, 8, 8}, {"int4", false, 8, 4}});
+constexpr auto kWireFormats = std::to_array<WireFormat>({{"float32"},
+                                                         {"bfloat16", true},
+                                                         {"int8", false, 8, 8},
+                                                         {"int4", false, 8, 4},
+                                                         {"int2", false, 5, 2, true}});
 
 struct Hyperparameter {
   std::string_view name;
@@ -212,11 +216,12 @@ pb::ColumnGroup make_default_group(const pb::TableSpec& spec) {
 Status apply_wire_format(std::string_view name, pb::TableSpec& spec) {
   const auto* const format = std::ranges::find(kWireFormats, name, &WireFormat::name);
   if (format == kWireFormats.end()) {
-    return reject("wire is \"{}\"; expected float32, bfloat16, int8 or int4", name);
+    return reject("wire is \"{}\"; expected float32, bfloat16, int8, int4 or int2", name);
   }
   spec.set_bfloat16_wire(format->is_bfloat16);
   spec.set_pull_bit_count(format->pull_bit_count);
   spec.set_push_bit_count(format->push_bit_count);
+  spec.set_dithered_wire(format->is_dithered);
   return {};
 }
 

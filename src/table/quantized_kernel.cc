@@ -38,42 +38,47 @@ QuantizedKernel::QuantizedKernel(pb::TableSpec spec, uint64_t seed, uint32_t tab
   kernel_ = make_row_kernel(spec, seed, table_index, rule_version);
 }
 
-void QuantizedKernel::read_rows(uint32_t bit_count, std::span<const uint64_t> hashes,
+void QuantizedKernel::read_rows(const protocol::Block& block, size_t first_index,
+                                std::span<const uint64_t> hashes,
                                 std::span<const std::byte* const> rows,
                                 std::byte* wire_rows) const {
-  const protocol::QuantizedRows format = kernel_->get_layout().get_quantized_reads(bit_count);
+  const protocol::QuantizedRows format =
+      kernel_->get_layout().get_quantized_rows(block.operation, block.bit_count);
   const size_t row_bytes = format.get_row_bytes();
   RowBuffer initial_rows(format.value_count);
   const size_t batch_size = initial_rows.get_row_count();
   std::array<const float*, RowBuffer::kMaxRowCount> values;
-  for (size_t first_index = 0; first_index < rows.size(); first_index += batch_size) {
-    const size_t count = std::min(batch_size, rows.size() - first_index);
+  for (size_t offset = 0; offset < rows.size(); offset += batch_size) {
+    const size_t count = std::min(batch_size, rows.size() - offset);
     for (size_t index = 0; index < count; ++index) {
-      values[index] = reinterpret_cast<const float*>(rows[first_index + index]);
+      values[index] = reinterpret_cast<const float*>(rows[offset + index]);
       if (values[index] != nullptr) continue;
-      const uint64_t key = protocol::restore_key(hashes[first_index + index]);
+      const uint64_t key = protocol::restore_key(hashes[offset + index]);
       float* const initial_row = initial_rows.get_row(index);
-      kernel_->read_rows({&key, 1}, rows.subspan(first_index + index, 1),
+      kernel_->read_rows({&key, 1}, rows.subspan(offset + index, 1),
                          reinterpret_cast<std::byte*>(initial_row));
       values[index] = initial_row;
     }
-    format.encode_rows({values.data(), count}, std::nullopt, wire_rows + first_index * row_bytes);
+    std::optional<uint64_t> first_seed;
+    if (format.is_dithered) first_seed = block.get_first_seed() + first_index + offset;
+    format.encode_rows({values.data(), count}, first_seed, wire_rows + offset * row_bytes);
   }
 }
 
-void QuantizedKernel::apply_updates(uint32_t bit_count, std::span<std::byte* const> rows,
-                                    const std::byte* wire_rows, float staleness_fraction,
+void QuantizedKernel::apply_updates(const protocol::Block& block, size_t first_index,
+                                    std::span<std::byte* const> rows, float staleness_fraction,
                                     uint8_t admission_epoch) const {
-  const protocol::QuantizedRows format = kernel_->get_layout().get_quantized_updates(bit_count);
-  const size_t row_bytes = format.get_row_bytes();
+  const protocol::QuantizedRows format =
+      kernel_->get_layout().get_quantized_rows(block.operation, block.bit_count);
   RowBuffer buffer(kernel_->get_layout().push_dimension);
   const size_t batch_size = buffer.get_row_count();
   std::array<float*, RowBuffer::kMaxRowCount> updates;
   for (size_t index = 0; index < batch_size; ++index) updates[index] = buffer.get_row(index);
-  for (size_t first_index = 0; first_index < rows.size(); first_index += batch_size) {
-    const size_t count = std::min(batch_size, rows.size() - first_index);
-    format.decode_rows(wire_rows + first_index * row_bytes, {updates.data(), count});
-    kernel_->apply_updates(rows.subspan(first_index, count),
+  for (size_t offset = 0; offset < rows.size(); offset += batch_size) {
+    const size_t count = std::min(batch_size, rows.size() - offset);
+    format.decode_rows(block.values + (first_index + offset) * block.row_bytes,
+                       {updates.data(), count}, block.get_first_seed() + first_index + offset);
+    kernel_->apply_updates(rows.subspan(offset, count),
                            reinterpret_cast<const std::byte*>(updates[0]), staleness_fraction,
                            admission_epoch);
   }

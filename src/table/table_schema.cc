@@ -66,10 +66,11 @@ Status validate_counts(const protocol::Block& block, const std::string& table_na
       table_name, block.row_bytes);
 }
 
-// Operation::kUpdateQuantized.
+// Operation::kUpdateQuantized and kUpdateDithered.
 Status validate_quantized_rows(const protocol::Block& block, const protocol::RowLayout& layout,
                                const std::string& table_name) {
-  const protocol::QuantizedRows format = layout.get_quantized_updates(block.bit_count);
+  const protocol::QuantizedRows format =
+      layout.get_quantized_rows(block.operation, block.bit_count);
   if (block.row_bytes != format.get_row_bytes()) {
     return make_error(ErrorCode::kInvalidArgument, "row_bytes of table {} is {}; expected {}",
                       table_name, block.row_bytes, format.get_row_bytes());
@@ -145,8 +146,10 @@ Status TableSchema::validate_keys(const protocol::Slice& slice, bool* are_distin
 
 size_t TableSchema::get_reply_bytes(const protocol::BlockHeader& header) const {
   if (protocol::is_quantized(header.operation)) {
-    return protocol::get_quantized_row_bytes(get_kernel(header.table).get_layout().dimension,
-                                             header.bit_count);
+    return get_kernel(header.table)
+        .get_layout()
+        .get_quantized_rows(header.operation, header.bit_count)
+        .get_row_bytes();
   }
   return protocol::is_compact(header.operation)
              ? compact_kernels_[header.table]->get_row_bytes(header)
@@ -161,24 +164,8 @@ void TableSchema::read_rows(const protocol::Block& block, size_t first_index,
   if (protocol::is_compact(block.operation)) {
     return compact_kernels_[block.table]->read_rows(block, hashes, rows, output);
   }
-  if (protocol::is_quantized(block.operation) && find_window_optimizer(block.table) == nullptr) {
-    return quantized_kernels_[block.table]->read_rows(block.bit_count, hashes, rows, output);
-  }
   if (protocol::is_quantized(block.operation)) {
-    const RowKernel& kernel = get_kernel(block.table);
-    base::Buffer initial_row;
-    std::vector<float> scratch;
-    for (size_t index = 0; index < rows.size(); ++index) {
-      const std::byte* row = rows[index];
-      if (row == nullptr) {
-        if (initial_row.empty()) initial_row = base::Buffer(kernel.get_layout().row_bytes);
-        kernel.initialize_row(protocol::restore_key(hashes[index]), initial_row.data());
-        row = initial_row.data();
-      }
-      protocol::quantize_row(find_window_optimizer(block.table)->get_pulled_values(row, scratch),
-                             block.bit_count, output + index * reply_bytes);
-    }
-    return;
+    return quantized_kernels_[block.table]->read_rows(block, first_index, hashes, rows, output);
   }
   std::array<uint64_t, 256> keys;
   for (size_t offset = 0; offset < rows.size(); offset += keys.size()) {
@@ -226,7 +213,7 @@ void TableSchema::apply_updates(const protocol::Block& block, size_t first_index
   }
   const WindowOptimizer* const window_optimizer = find_window_optimizer(block.table);
   if (window_optimizer == nullptr && protocol::is_quantized(block.operation)) {
-    return quantized_kernels_[block.table]->apply_updates(block.bit_count, rows, updates,
+    return quantized_kernels_[block.table]->apply_updates(block, first_index, rows,
                                                           staleness_fraction, admission_epoch);
   }
   if (window_optimizer == nullptr) {
@@ -234,11 +221,10 @@ void TableSchema::apply_updates(const protocol::Block& block, size_t first_index
         .apply_updates(rows, updates, staleness_fraction, admission_epoch);
   }
   for (size_t index = 0; index < rows.size(); ++index) {
-    const std::byte* const update = updates + index * block.row_bytes;
     if (protocol::is_quantized(block.operation)) {
-      window_optimizer->add_quantized_gradient(rows[index], update, block.bit_count);
+      window_optimizer->add_quantized_gradient(rows[index], block, first_index + index);
     } else {
-      window_optimizer->add_gradient(rows[index], update);
+      window_optimizer->add_gradient(rows[index], updates + index * block.row_bytes);
     }
   }
 }

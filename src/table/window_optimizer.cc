@@ -190,15 +190,12 @@ void WindowOptimizer::add_gradient(std::byte* row, const std::byte* wire_values)
   protocol::write_row_metadata(layout_, {}, row);
 }
 
-void WindowOptimizer::add_quantized_gradient(std::byte* row, const std::byte* wire_row,
-                                             uint32_t bit_count) const {
-  protocol::add_quantized_row(wire_row, bit_count, get_gradient_sums(row));
+void WindowOptimizer::add_quantized_gradient(std::byte* row, const protocol::Block& block,
+                                             size_t key_index) const {
+  layout_.get_quantized_rows(block.operation, block.bit_count)
+      .add_row(block.values + key_index * block.row_bytes, block.get_first_seed() + key_index,
+               get_gradient_sums(row).data());
   protocol::write_row_metadata(layout_, {}, row);
-}
-
-std::span<const float> WindowOptimizer::get_pulled_values(const std::byte* row,
-                                                          std::vector<float>& /*scratch*/) const {
-  return {reinterpret_cast<const float*>(row), layout_.dimension};
 }
 
 void WindowOptimizer::take_step(std::byte* row, int64_t previous_window_number,

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "protocol/identifiers.h"
 #include "protocol/job.pb.h"
@@ -22,11 +21,7 @@ class WindowOptimizer {
 
   // Adds one key's pushed wire values to its row.
   void add_gradient(std::byte* row, const std::byte* wire_values) const;
-  void add_quantized_gradient(std::byte* row, const std::byte* wire_row, uint32_t bit_count) const;
-
-  // Returns what a quantized pull of row reads. It changes only with a step or an assignment, and
-  // may point into scratch.
-  std::span<const float> get_pulled_values(const std::byte* row, std::vector<float>& scratch) const;
+  void add_quantized_gradient(std::byte* row, const protocol::Block& block, size_t key_index) const;
 
   // Closes the row's window. A matrix, or its bias or its other columns, whose gradient sum is zero
   // stays as it is, with its momentum.

@@ -184,7 +184,7 @@ class FuzzedServer : public server::ServerFixture {
     protocol::BlockHeader header;
     header.table = input_.read_integer() % (kTables.size() + 1);
     header.key_count = input_.read_integer();
-    constexpr int kOperationCount = static_cast<int>(protocol::Operation::kUpdateQuantized) + 1;
+    constexpr int kOperationCount = static_cast<int>(protocol::Operation::kUpdateDithered) + 1;
     header.operation = static_cast<protocol::Operation>(input_.read_integer() % kOperationCount);
     header.precision = static_cast<protocol::Precision>(input_.read_integer() % 3);
     header.extra_bit_count = input_.read_integer() % 5 * 8;
@@ -201,7 +201,8 @@ class FuzzedServer : public server::ServerFixture {
       }
       if (header.operation == protocol::Operation::kRenew) header.row_bytes = sizeof(float);
       if (protocol::is_quantized_bit_count(header.bit_count)) {
-        header.row_bytes = layout.get_quantized_updates(header.bit_count).get_row_bytes();
+        header.row_bytes =
+            layout.get_quantized_rows(header.operation, header.bit_count).get_row_bytes();
       }
       if (protocol::is_read(header.operation)) header.row_bytes = 0;
     }

@@ -87,7 +87,7 @@ class Dense(TableModule):
         if unit.job is not self._job:
             table = find_table(unit.job.tables, self.table)
             if table.is_quantized:
-                raise ValueError(f"table {self.table!r} has wire=int8 or int4, which would round "
+                raise ValueError(f"table {self.table!r} has a quantized wire, which would round "
                                  "the header and buffers of a Dense module; omit the option, and "
                                  "only the layers are quantized")
             self._layout = DenseLayout(self.module, table.dimension, table.optimizer)

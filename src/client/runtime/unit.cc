@@ -228,7 +228,8 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
                            : bit_count != 0 ? protocol::Operation::kReadQuantized
                                             : protocol::Operation::kRead;
     ASSIGN_OR_RETURN(client::PullPlan plan,
-                     client::PullPlan::create(layout, table, keys, operation, bit_count));
+                     client::PullPlan::create(layout, table, keys, operation, bit_count,
+                                              state_->draw_pull_seed()));
     request_bytes += keys.size() * (sizeof(uint64_t) + layout.rows[table].pull_bytes);
     const size_t first_read_index = reads.size();
     if (!has_local_values) std::ranges::move(plan.encode_reads(), std::back_inserter(reads));

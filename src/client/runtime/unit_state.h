@@ -39,6 +39,8 @@ struct UnitState {
     return base::mix64(base::mix64(job_seed + unit.clock) + unit.partition);
   }
 
+  uint64_t draw_pull_seed() { return base::mix64(~compute_rounding_seed() + pull_count++); }
+
   ~UnitState() {
     if (runtime->is_inherited()) {
       leak_object(attempt);
@@ -52,6 +54,7 @@ struct UnitState {
   UpdateBatch updates;
   UnitMetrics metrics = {.has_loss = false};
   bool has_ended = false;
+  uint64_t pull_count = 0;
   std::shared_ptr<const Examples> examples;   // Set by Unit::read_examples.
   uint64_t skipped_row_count = 0;             // The malformed rows among the unit's input.
   std::span<const std::string> slice_values;  // For each of examples, or empty.

@@ -160,9 +160,6 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
   const double feature_count = std::max(manifest.mean_feature_count(), 1.0);
   pb::TableSpec embeddings =
       make_table("embeddings", settings.embedding_dimension(), pb::OPTIMIZER_DAMPED_ADAGRAD);
-  // See journal/sparse-wire.md.
-  embeddings.set_pull_bit_count(8);
-  embeddings.set_push_bit_count(4);
   embeddings.set_float16_storage(true);
   embeddings.set_admission_count(options.admission_count);
   embeddings.set_expiry_run_count(options.expiry_run_count);
@@ -179,6 +176,16 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
   blocks.set_weight_decay(kDenseWeightDecay);
   blocks.set_initial_accumulator(1);  // Unused, but a table with state must have one.
   return {embeddings, dense};
+}
+
+// The noise of few bits adds to that of sampling the rows, which limits only a small job. See
+// journal/dithered-wire.md.
+void plan_wire_format(double row_count, pb::TableSpec& table) {
+  constexpr double kMinLargeRowCount = 1e8;
+  const bool is_large = row_count >= kMinLargeRowCount;
+  table.set_dithered_wire(true);
+  table.set_pull_bit_count(is_large ? 5 : 8);
+  table.set_push_bit_count(is_large ? 2 : 4);
 }
 
 Schedule plan_schedule(double row_count, double mean_feature_count,

@@ -34,6 +34,9 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
                                        const pb::DcnSettings& settings,
                                        const pb::Manifest& manifest);
 
+// Sets the bits of a table's pulls and pushes. row_count includes all epochs.
+void plan_wire_format(double row_count, pb::TableSpec& table);
+
 // A round is one latency from pull to commit. It has one window, which is one step of the dense
 // layers: with several, the same rate is less stable. See journal/deep-update-rule.md.
 struct Schedule {

@@ -13,15 +13,10 @@
 #include "models/dcn/preconditioner.h"
 #include "models/dcn/weight_extrapolator.h"
 #include "protocol/in_flight_limit.h"
-#include "protocol/spec_version.h"
 #include "protocol/table_spec.h"
 
 namespace spotps::models::dcn {
 namespace {
-
-// The bits for each dense weight on the wire; see journal/dense-wire.md.
-constexpr uint32_t kDensePullBitCount = 8;
-constexpr uint32_t kDensePushBitCount = 4;
 
 Status make_divergence_error(std::string_view cause) {
   return make_error(ErrorCode::kFailedPrecondition,
@@ -48,7 +43,6 @@ class Trainer final : public UnitTrainer {
         unit_count_(static_cast<uint64_t>(spec.clock_count()) * spec.partition_count()),
         seed_(spec.seed()),
         has_admission_(spec.tables(kModelTable).admission_count() > 1),
-        quantizes_dense_rows_(spec.rule_version() >= protocol::kFirstQuantizedRuleVersion),
         shape_(workload.model().dcn()),
         layout_(workload.model().dcn()),
         gradient_(precision.make_run_gradient(shape_)),
@@ -66,9 +60,7 @@ class Trainer final : public UnitTrainer {
     client::EncodedAccess::set_parallelism(unit, {&threads_, cores.core_count});
     const size_t value_count = run.keys.size() * shape_.embedding_dimension;
     const std::span<float> embeddings = resize_values(embeddings_, value_count);
-    const TableKeys requests[] = {
-        {kModelTable, run.keys},
-        {kDenseTable, dense_keys_, quantizes_dense_rows_ ? kDensePullBitCount : 0}};
+    const TableKeys requests[] = {{kModelTable, run.keys}, {kDenseTable, dense_keys_}};
     ASSIGN_OR_RETURN(const std::vector<PendingPull> pulls, unit.start_pulls(requests));
     RETURN_IF_ERROR(pulls[kModelTable].wait(embeddings));
     RETURN_IF_ERROR(pulls[kDenseTable].wait(dense_rows_));
@@ -93,10 +85,7 @@ class Trainer final : public UnitTrainer {
     for (size_t index = 0; index < dense_keys_.size(); ++index) {
       layout_.pack_row(index, parameter_gradients_, get_dense_row(index));
     }
-    RETURN_IF_ERROR(explain_refused_update(
-        quantizes_dense_rows_
-            ? unit.update_quantized(kDenseTable, dense_keys_, dense_rows_, kDensePushBitCount)
-            : unit.update_pulled(pulls[kDenseTable], dense_rows_)));
+    RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(pulls[kDenseTable], dense_rows_)));
     RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(
         pulls[kModelTable],
         has_admission_ ? append_counts(run, embedding_gradients) : embedding_gradients)));
@@ -157,7 +146,6 @@ class Trainer final : public UnitTrainer {
   const uint64_t unit_count_;
   const uint64_t seed_;
   const bool has_admission_;
-  const bool quantizes_dense_rows_;
   const Shape shape_;
   const DenseLayout layout_;
   const std::unique_ptr<RunGradient> gradient_;

@@ -40,9 +40,11 @@ Status plan_rounds(JobOptions options, RowOrder order, pb::Workload& workload, p
   const pb::Manifest& manifest = workload.manifest();
   const uint32_t epoch_count = options.epoch_count.value_or(1);
   const bool has_runs = !options.unit_size && options.policy == pb::POLICY_REASSIGN;
+  const double row_count = static_cast<double>(manifest.estimated_row_count()) * epoch_count;
+  for (pb::TableSpec& table : *spec.mutable_tables())
+    models::dcn::plan_wire_format(row_count, table);
   const models::dcn::Schedule schedule =
-      models::dcn::plan_schedule(static_cast<double>(manifest.estimated_row_count()) * epoch_count,
-                                 manifest.mean_feature_count(), options.unit_size);
+      models::dcn::plan_schedule(row_count, manifest.mean_feature_count(), options.unit_size);
   options.unit_size = schedule.unit_row_count;
   options.partition_count = options.partition_count.value_or(schedule.partition_count);
   RETURN_IF_ERROR(plan_units(options, epoch_count, order, workload, spec));

@@ -1,4 +1,4 @@
-// Tables with wire=int8 and wire=int4 against a shard's rows, without a network.
+// Tables with wire=int8, int4 and int2 against a shard's rows, without a network.
 
 #include <gmock/gmock.h>
 
@@ -27,8 +27,8 @@ class LocalTable {
   const protocol::RowLayout& get_layout() const { return layout_.rows[0]; }
 
   // kReadExported is not quantized.
-  Values pull_values(Operation operation) {
-    const PullPlan plan = *PullPlan::create(layout_, 0, keys_, operation);
+  Values pull_values(Operation operation, uint64_t seed = 0) {
+    const PullPlan plan = *PullPlan::create(layout_, 0, keys_, operation, 0, seed);
     const ShardRead read = plan.encode_reads().at(0);
     const protocol::Slice slice = protocol::decode_slices(read.slice)->front();
     EXPECT_EQ(*schema_.validate_read(slice), read.value_bytes);
@@ -122,6 +122,26 @@ TEST(QuantizedEmbeddingTest, ValuesBelowOneStepAddUpAcrossRowsAndUnits) {
     column_sum += sums[16 * row + 5];
   }
   EXPECT_NEAR(column_sum / kKeyCount / kUnitCount, 0.1, 0.02);  // Five standard deviations.
+}
+
+// The seeds of both sides must agree for every row, or the errors would reach a whole step.
+TEST(QuantizedEmbeddingTest, DitheredPushesAndPullsAreWithinHalfAStep) {
+  for (const std::string table : {"t:float32:16:add:storage=float16", "t:float32:2100:add"}) {
+    SCOPED_TRACE(table);
+    LocalTable dithered(table + ":wire=int2");
+    Values updates(kKeyCount * dithered.get_layout().dimension);
+    EXPECT_EQ(dithered.pull_values(Operation::kRead), updates);
+    for (size_t index = 0; index < updates.size(); ++index) updates[index] = index % 7 * 0.5 - 1.5;
+    dithered.push_values(updates, 3);
+    const Values stored = dithered.pull_values(Operation::kReadExported);
+    EXPECT_THAT(stored, testing::Pointwise(testing::FloatNear(0.505), updates));
+    const Values pulled = dithered.pull_values(Operation::kRead, 5);
+    const float half_step =
+        2.0F / static_cast<float>((1 << dithered.get_layout().pull_bit_count) - 1);
+    EXPECT_THAT(pulled, testing::Pointwise(testing::FloatNear(1.01F * half_step), stored));
+    EXPECT_EQ(dithered.pull_values(Operation::kRead, 5), pulled);
+    EXPECT_NE(dithered.pull_values(Operation::kRead, 6), pulled);
+  }
 }
 
 TEST(QuantizedEmbeddingTest, TheWireOptionRequiresAKnownFormatAndFloat32) {

@@ -84,7 +84,7 @@ TEST(SliceTest, RoundTripsRenewalsAndRefusesTheNextOperation) {
     EXPECT_EQ(decode_keys(block), keys);
     EXPECT_TRUE(std::ranges::equal(block.get_values(), values));
     const auto next_operation =
-        static_cast<Operation>(static_cast<int>(Operation::kUpdateQuantized) + 1);
+        static_cast<Operation>(static_cast<int>(Operation::kUpdateDithered) + 1);
     EXPECT_FALSE(is_intact(encode_slice(0, 0, next_operation, keys, values)));
   }
 }
