@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -11,6 +12,8 @@
 #include "cli/heap_retention.h"
 #include "models/builtin_worker.h"
 #include "spotps/worker.h"
+#include "submit/background_task.h"
+#include "submit/evaluation/worker_predictions.h"
 
 namespace spotps::cli {
 namespace {
@@ -35,6 +38,30 @@ struct WorkerArguments {
 // A worker calls the program's handler as well as its own.
 std::atomic<bool> has_sigterm = false;
 
+// Trains, and predicts the submitter's validation rows before and after that.
+Status run_job(Worker& worker, const WorkerOptions& options) {
+  pb::JobSpec spec;
+  SPOTPS_CHECK(spec.ParseFromString(worker.get_job().serialized_spec));
+  if (!submit::has_validating_workers(spec)) {
+    return models::run_builtin_worker(worker, options.core_count);
+  }
+  const submit::RunOptions cluster_options = {
+      .cluster = {absl::StrSplit(options.coordinators, ','), options.credentials_directory}};
+  const auto predict_rows = [&](const submit::RunOptions& run_options,
+                                submit::ModelVersion version) {
+    submit::predict_validation_chunks(run_options, spec.job_id(), version, options.core_count);
+  };
+  std::optional<submit::BackgroundTask<void>> initial_task;
+  if (spec.load_unit_count() > 0) {
+    initial_task.emplace(cluster_options, [&](const submit::RunOptions& run_options) {
+      predict_rows(run_options, submit::ModelVersion::kInitial);
+    });
+  }
+  RETURN_IF_ERROR(models::run_builtin_worker(worker, options.core_count));
+  predict_rows(cluster_options, submit::ModelVersion::kSealed);
+  return {};
+}
+
 // Returns only after a drain, or an error that the next job would not change.
 Status serve_jobs(WorkerOptions options, const std::atomic<bool>& has_spot_notice) {
   constexpr auto kRejoinDelay = std::chrono::milliseconds(500);
@@ -50,8 +77,7 @@ Status serve_jobs(WorkerOptions options, const std::atomic<bool>& has_spot_notic
     Result<Worker> worker = Worker::connect(options);
     is_joining = false;
     if (worker.ok() && has_sigterm) worker->drain();
-    Status status =
-        worker.ok() ? models::run_builtin_worker(*worker, options.core_count) : worker.status();
+    Status status = worker.ok() ? run_job(*worker, options) : worker.status();
     if (status.ok() || status.code() == ErrorCode::kAborted) continue;
     // That code means that the job has failed, or is paused or cancelled.
     if (status.code() != ErrorCode::kFailedPrecondition ||
@@ -85,7 +111,7 @@ Status run_worker(const WorkerArguments& arguments, std::atomic<bool>& has_spot_
     if (!worker.ok()) {
       return worker.status().code() == ErrorCode::kAborted ? Status() : worker.status();
     }
-    Status status = models::run_builtin_worker(*worker, thread_count);
+    Status status = run_job(*worker, options);
     // kAborted means that a resume has changed the job's spec, which a new session fetches.
     if (status.code() != ErrorCode::kAborted) return status;
   }

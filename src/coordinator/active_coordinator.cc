@@ -14,6 +14,14 @@ bool is_from_outdated_server(const protocol::JobState& state, const pb::Message&
          state.has_job_ended(message.job_id());
 }
 
+ValidationDispatcher::RowState get_row_state(const protocol::JobState& state, bool is_initial) {
+  using enum ValidationDispatcher::RowState;
+  if (!protocol::is_unfinished(state.get_phase())) return kLost;
+  if (!is_initial) return state.get_phase() == pb::PHASE_SEALED ? kReadable : kPending;
+  if (state.get_committed_unit_count() > 0) return kLost;
+  return state.get_min_clock() == protocol::kLoadClock ? kPending : kReadable;
+}
+
 }  // namespace
 
 ActiveCoordinator::ActiveCoordinator(CoordinatorContext& context, LogWriter& log,
@@ -72,6 +80,9 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
       return servers_.handle_hello(connection, message);
     case pb::Message::kServerReport:
       return servers_.handle_report(connection, message.server_report());
+    case pb::Message::kChunkRequest:
+    case pb::Message::kValidationRequest:
+      return dispatch_validation_message(connection, message);
     case pb::Message::kStatusRequest:
       if (const uint32_t delay_ms = message.status_request().training_delay_ms()) {
         workers_.delay_training(std::chrono::milliseconds(delay_ms));
@@ -91,6 +102,25 @@ void ActiveCoordinator::dispatch_job_message(net::ConnectionId connection,
                                                      context_.options.address,
                                                      static_cast<int>(message.body_case()))));
   }
+}
+
+void ActiveCoordinator::dispatch_validation_message(net::ConnectionId connection,
+                                                    const pb::Message& message) {
+  const bool is_initial = message.chunk_request().reads_initial_rows() ||
+                          message.validation_request().reads_initial_rows();
+  const ValidationDispatcher::RowState row_state =
+      get_row_state(log_.get_durable_state(), is_initial);
+  ValidationDispatcher& dispatcher = validations_[is_initial];
+  const base::TimePoint now = context_.get_running_time();
+  pb::Message reply = protocol::make_reply(message);
+  if (message.has_chunk_request()) {
+    *reply.mutable_chunk_reply() =
+        dispatcher.handle_chunk_request(message.chunk_request(), row_state, now);
+  } else {
+    *reply.mutable_validation_reply() =
+        dispatcher.handle_validation_request(message.validation_request(), row_state, now);
+  }
+  protocol::send_message(context_.transport, connection, reply);
 }
 
 void ActiveCoordinator::admit_worker(net::ConnectionId connection, const pb::Message& message) {
@@ -115,6 +145,7 @@ void ActiveCoordinator::handle_durable_state() {
     replicas_ = std::make_unique<ReplicaManager>(context_, log_, servers_, workers_);
     rate_meter_ = {};
     events_ = {};
+    validations_.clear();
   }
   // Servers come first: a worker's next pull waits until they have applied its commit.
   servers_.handle_durable_state();

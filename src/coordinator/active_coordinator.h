@@ -10,6 +10,7 @@
 #include "coordinator/job/job_status.h"
 #include "coordinator/job/operator_service.h"
 #include "coordinator/job/rate_meter.h"
+#include "coordinator/job/validation_dispatcher.h"
 #include "coordinator/job/worker_sessions.h"
 
 namespace spotps::coordinator {
@@ -56,6 +57,7 @@ class ActiveCoordinator {
  private:
   void dispatch_job_message(net::ConnectionId connection, const pb::Message& message);
   void admit_worker(net::ConnectionId connection, const pb::Message& message);
+  void dispatch_validation_message(net::ConnectionId connection, const pb::Message& message);
   void manage_replicas();
   pb::JobStatus make_cluster_status() const;
   void update_meters();
@@ -72,6 +74,7 @@ class ActiveCoordinator {
   std::unique_ptr<ReplicaManager> replicas_;  // Replaced for each job.
   RateMeter rate_meter_;
   EventLog events_;
+  std::map<bool, ValidationDispatcher> validations_;  // By reads_initial_rows.
   protocol::LogIndex created_index_ = 0;
   base::TimePoint connected_time_;
   size_t connected_worker_count_ = 0;  // At connected_time_.

@@ -23,6 +23,10 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kCommitRequest:
     case Message::kPullRequest:
     case Message::kStageRequest:
+    // Workers predict validation rows.
+    case Message::kChunkRequest:
+    case Message::kJobRequest:
+    case Message::kLookupRequest:
       return role == net::PeerRole::kWorker || is_operator;
     case Message::kServerHello:
     case Message::kServerReport:
@@ -41,11 +45,10 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kStatusRequest:
       return is_operator || is_coordinator || is_server;
     case Message::kSubmitRequest:
-    case Message::kJobRequest:
     case Message::kHistoryRequest:
     case Message::kControlRequest:
     case Message::kUploadRequest:
-    case Message::kLookupRequest:
+    case Message::kValidationRequest:
     case Message::kDrainServerRequest:
       return is_operator;
     case Message::kRefusal:
@@ -59,6 +62,8 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kStatusReply:
     case Message::kJobReply:
     case Message::kHistoryReply:
+    case Message::kChunkReply:
+    case Message::kValidationReply:
     case Message::kCoordinatorPing:
       return is_coordinator;
     case Message::BODY_NOT_SET:

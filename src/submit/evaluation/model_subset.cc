@@ -35,35 +35,31 @@ Result<base::Buffer> fetch_values(ShardHolder& holder, ModelVersion version, uin
   return reply.payload;
 }
 
-// get_hashes returns a shard's ascending hashes. Calls of store_values may run concurrently.
+// hashes ascend, and are of the holder's shard.
 Status fetch_rows(
-    const RunOptions& options, const pb::JobReply& job, ModelVersion version, uint32_t table,
-    absl::FunctionRef<std::span<const uint64_t>(protocol::ShardId)> get_hashes,
+    ShardHolder& holder, ModelVersion version, uint32_t table, std::span<const uint64_t> hashes,
     absl::FunctionRef<void(std::span<const uint64_t>, const std::byte*)> store_values) {
-  const size_t max_key_count = table::get_max_lookup_key_count(job.spec().tables(table));
-  const protocol::RowLayout layout = table::make_part_layout(job.spec().tables(table));
+  const pb::TableSpec& spec = holder.job.spec().tables(table);
+  const size_t max_key_count = table::get_max_lookup_key_count(spec);
+  const protocol::RowLayout layout = table::make_part_layout(spec);
   const size_t value_bytes = layout.dimension * sizeof(float);
-  return process_shards(options, job, base::kIoThreadCount, [&](ShardHolder& holder) {
-    const std::span<const uint64_t> hashes = get_hashes(holder.shard);
-    for (size_t first_index = 0; first_index < hashes.size(); first_index += max_key_count) {
-      const size_t key_count = std::min(hashes.size() - first_index, max_key_count);
-      ASSIGN_OR_RETURN(
-          const base::Buffer rows,
-          fetch_values(holder, version, table, hashes.subspan(first_index, key_count)));
-      if (rows.size() != key_count * layout.state_offset)
-        return holder.report_failure("values are missing");
-      const base::Buffer values = layout.is_narrow ? base::Buffer(key_count * value_bytes) : rows;
-      for (size_t index = 0; layout.is_narrow && index < key_count; ++index) {
-        table::read_row_values(layout, rows.data() + index * layout.state_offset,
-                               values.data() + index * value_bytes);
-      }
-      std::vector<uint64_t> batch(key_count);
-      std::ranges::transform(hashes.subspan(first_index, key_count), batch.begin(),
-                             protocol::restore_key);
-      store_values(batch, values.data());
+  for (size_t first_index = 0; first_index < hashes.size(); first_index += max_key_count) {
+    const size_t key_count = std::min(hashes.size() - first_index, max_key_count);
+    ASSIGN_OR_RETURN(const base::Buffer rows,
+                     fetch_values(holder, version, table, hashes.subspan(first_index, key_count)));
+    if (rows.size() != key_count * layout.state_offset)
+      return holder.report_failure("values are missing");
+    const base::Buffer values = layout.is_narrow ? base::Buffer(key_count * value_bytes) : rows;
+    for (size_t index = 0; layout.is_narrow && index < key_count; ++index) {
+      table::read_row_values(layout, rows.data() + index * layout.state_offset,
+                             values.data() + index * value_bytes);
     }
-    return Status();
-  });
+    std::vector<uint64_t> batch(key_count);
+    std::ranges::transform(hashes.subspan(first_index, key_count), batch.begin(),
+                           protocol::restore_key);
+    store_values(batch, values.data());
+  }
+  return {};
 }
 
 // The values of kDenseTable, which start as zeros. Empty for a model without that table.
@@ -85,19 +81,19 @@ class DenseRows {
     }
   }
 
-  Status fetch_values(const RunOptions& options, const pb::JobReply& job, ModelVersion version) {
-    if (row_count_ == 0) return {};
-    std::vector<std::vector<uint64_t>> hashes(job.spec().shard_count());
+  // Calls for different shards may run concurrently.
+  Status fetch_shard(ShardHolder& holder, ModelVersion version) {
+    std::vector<uint64_t> hashes;
     for (uint64_t key = 0; key < row_count_; ++key) {
-      hashes[protocol::get_shard(key, hashes.size())].push_back(protocol::hash_key(key));
+      if (protocol::get_shard(key, holder.job.spec().shard_count()) == holder.shard)
+        hashes.push_back(protocol::hash_key(key));
     }
-    std::ranges::for_each(hashes, std::ranges::sort);
-    return fetch_rows(
-        options, job, version, models::kDenseTable,
-        [&](protocol::ShardId shard) { return std::span<const uint64_t>(hashes[shard]); },
-        [&](std::span<const uint64_t> keys, const std::byte* values) {
-          set_values(keys, values, dimension_ * sizeof(float));
-        });
+    if (hashes.empty()) return {};
+    std::ranges::sort(hashes);
+    return fetch_rows(holder, version, models::kDenseTable, hashes,
+                      [&](std::span<const uint64_t> keys, const std::byte* values) {
+                        set_values(keys, values, dimension_ * sizeof(float));
+                      });
   }
 
  private:
@@ -170,31 +166,46 @@ void ModelSubset::predict_batch(const data::ExampleBatch& batch,
   scorer_->predict(keyed_batch, batch.keys, gather_values, predictions);
 }
 
-Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
-                                       ModelVersion version, const KeySet& keys) {
-  ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(job.spec().workload()));
-  if (version == ModelVersion::kInitial) {
-    if (!job.spec().init_reset_keys().empty()) {
-      return Status(ErrorCode::kAborted, "the load has reset some of its rows");
-    }
-    pb::ValueRanges& ranges = *workload.mutable_model()->mutable_value_ranges();
-    ranges.Clear();  // A model without a location has format 1.
-    if (const std::string& location = job.spec().init_model_location(); !location.empty()) {
-      ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(location));
-      ranges = metadata.model_settings().value_ranges();
-    }
+Result<pb::ModelSettings> get_model_settings(const pb::JobSpec& spec, ModelVersion version) {
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  pb::ModelSettings settings = workload.model();
+  if (version == ModelVersion::kSealed) return settings;
+  if (spec.init_model_scale() != 0)
+    return Status(ErrorCode::kAborted, "the load has rescaled its rows");
+  if (!spec.init_reset_keys().empty()) {
+    return Status(ErrorCode::kAborted, "the load has reset some of its rows");
   }
-  ModelSubset subset(keys, workload.model());
-  DenseRows dense_rows(workload.model(), job.spec());
-  RETURN_IF_ERROR(dense_rows.fetch_values(options, job, version));
-  subset.set_dense_rows(dense_rows.get_values());
+  settings.mutable_value_ranges()->Clear();  // A model without a location has format 1.
+  if (const std::string& location = spec.init_model_location(); !location.empty()) {
+    ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(location));
+    *settings.mutable_value_ranges() = metadata.model_settings().value_ranges();
+  }
+  return settings;
+}
+
+Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+                                       ModelVersion version, const pb::ModelSettings& settings,
+                                       const KeySet& keys) {
+  ModelSubset subset(keys, settings);
+  DenseRows dense_rows(settings, job.spec());
   const auto store_values = [&](std::span<const uint64_t> row_keys, const std::byte* values) {
     subset.set_values(keys.find_indexes(row_keys), values, subset.get_value_bytes());
   };
-  RETURN_IF_ERROR(fetch_rows(
-      options, job, version, models::kModelTable,
-      [&](protocol::ShardId shard) { return keys.get_hashes(shard); }, store_values));
+  const auto fetch_shard = [&](ShardHolder& holder) {
+    RETURN_IF_ERROR(dense_rows.fetch_shard(holder, version));
+    return fetch_rows(holder, version, models::kModelTable, keys.get_hashes(holder.shard),
+                      store_values);
+  };
+  const int thread_count = std::max<int>(base::kIoThreadCount, job.spec().server_count());
+  RETURN_IF_ERROR(process_shards(options, job, thread_count, fetch_shard));
+  subset.set_dense_rows(dense_rows.get_values());
   return subset;
+}
+
+Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+                                       ModelVersion version, const KeySet& keys) {
+  ASSIGN_OR_RETURN(const pb::ModelSettings settings, get_model_settings(job.spec(), version));
+  return fetch_model_subset(options, job, version, settings, keys);
 }
 
 Result<ModelSubset> read_model_subset(const RunOptions& options, const pb::JobSpec& spec,

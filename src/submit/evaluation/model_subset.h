@@ -41,7 +41,14 @@ enum class ModelVersion {
   kSealed,
 };
 
-// Fetches the values of keys from the servers. job must already have reached that version.
+// Returns the settings with which the servers' rows of that version predict as their model does, or
+// kAborted if the load has changed the rows.
+Result<pb::ModelSettings> get_model_settings(const pb::JobSpec& spec, ModelVersion version);
+
+// Both fetch the values of keys from the servers. job must already have reached that version.
+Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+                                       ModelVersion version, const pb::ModelSettings& settings,
+                                       const KeySet& keys);
 Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
                                        ModelVersion version, const KeySet& keys);
 

@@ -151,7 +151,8 @@ class QualityGate {
     bool needs_label_check = true;
     if (!options_.validation_paths.empty()) {
       Result<ValidationInput> input = prefetch.take_input();
-      Result<QualityMetrics> metrics = input.ok() ? score_validation_rows(*input) : input.status();
+      Result<QualityMetrics> metrics =
+          input.ok() ? validate_rows(prefetch, *input) : input.status();
       // The prefetch has met an outage, or files have been replaced since.
       if (!input.ok() || metrics.status().code() == ErrorCode::kFailedPrecondition ||
           metrics.status().code() == ErrorCode::kNotFound) {
@@ -166,7 +167,7 @@ class QualityGate {
           add_name_prefix("validation_", metrics->convert_to_json(workload_.manifest().schema())),
           describe_excess_loss(comparison, "validation", workload_),
           describe_missing_evidence(comparison, "validation", "a constant")};
-      if (input->initial_model) {
+      if (!input->initial_model_location.empty()) {
         add_regression(metrics->get_losses(), input->initial_model_location, evaluation);
         // The validation rows may show that the initial model is the one that is wrong.
         const LossComparison change = metrics->get_losses().compare_with_initial_model(0);
@@ -286,7 +287,24 @@ class QualityGate {
         agreement->get_row_count(), agreement->get_slope());
   }
 
-  Result<QualityMetrics> score_validation_rows(const ValidationInput& input) const {
+  Result<QualityMetrics> validate_rows(ValidationPrefetch& prefetch, ValidationInput& input) const {
+    const Result<RowPredictions> rows = prefetch.take_worker_predictions();
+    if (rows.ok()) {
+      Result<QualityMetrics> metrics =
+          validate_predictions(options_, workload_.model().kind(), *rows, input);
+      if (metrics.ok()) {
+        spdlog::info("the workers have predicted {} validation rows", rows->predictions.size());
+      }
+      return metrics;
+    }
+    if (rows.status().code() != ErrorCode::kNotFound) {
+      spdlog::info("this machine validates the model: {}", rows.status().message());
+    }
+    return score_validation_rows(input);
+  }
+
+  Result<QualityMetrics> score_validation_rows(ValidationInput& input) const {
+    RETURN_IF_ERROR(add_keys(options_, job_.spec().shard_count(), input));
     ASSIGN_OR_RETURN(const ModelSubset model,
                      fetch_model_subset(options_, job_, ModelVersion::kSealed, input.keys));
     return validate_model(options_, workload_.model(), model, input);

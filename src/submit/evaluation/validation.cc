@@ -31,7 +31,20 @@ struct ScoredChunk {
   // In the chunk. These two count its malformed rows too.
   std::vector<uint32_t> row_indexes;
   uint32_t row_count = 0;
+  std::vector<uint16_t> checksums;  // Empty unless workers have predicted the rows.
 };
+
+// Accepts an empty expected_checksums.
+Status compare_checksums(std::span<const uint16_t> expected_checksums, uint64_t first_row_index,
+                         std::span<const uint16_t> checksums) {
+  if (expected_checksums.empty() ||
+      (first_row_index + checksums.size() <= expected_checksums.size() &&
+       std::ranges::equal(checksums,
+                          expected_checksums.subspan(first_row_index, checksums.size())))) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "it has changed since the job's submission");
+}
 
 Result<QualityMetrics> require_weight(QualityMetrics metrics) {
   if (!metrics.has_weight()) return make_error(ErrorCode::kInvalidArgument, "no usable rows");
@@ -88,10 +101,12 @@ Result<QualityMetrics> validate_model(const RunOptions& options, const pb::Model
       }
       metrics.add_example(chunk.labels[index], chunk.get_slice(index), initial_prediction);
     }
+    RETURN_IF_ERROR(compare_checksums(input.initial_checksums, first_row_index, chunk.checksums));
     first_row_index += chunk.row_count;
     return options.check_interrupt();
   };
   const auto index_and_score_batch = [&](const data::ExampleBatch& batch, ScoredChunk& chunk) {
+    if (!input.initial_checksums.empty()) append_row_checksums(batch, chunk.checksums);
     score_batch(batch, input.keys.find_indexes(batch.keys), chunk);
   };
   const auto score_retained_chunk = [&](uint64_t index, int) -> Result<base::Completion> {
@@ -108,6 +123,43 @@ Result<QualityMetrics> validate_model(const RunOptions& options, const pb::Model
                             .status()
                       : base::run_ordered_tasks(input.chunks.size(), base::get_cpu_count(),
                                                 score_retained_chunk));
+  return require_weight(std::move(metrics));
+}
+
+Result<QualityMetrics> validate_predictions(const RunOptions& options, pb::ModelKind kind,
+                                            const RowPredictions& rows,
+                                            const ValidationInput& input) {
+  struct Chunk {
+    std::vector<data::StoredBatch> batches;  // Without keys and values.
+    std::vector<uint16_t> checksums;
+  };
+  const auto add_batch = [](data::ExampleBatch batch, Chunk& chunk) {
+    append_row_checksums(batch, chunk.checksums);
+    batch.keys = {};
+    batch.values = {};
+    chunk.batches.emplace_back(batch);
+  };
+  QualityMetrics metrics(kind);
+  uint64_t row_index = 0;
+  const auto add_chunk = [&](Chunk& chunk) {
+    RETURN_IF_ERROR(compare_checksums(rows.checksums, row_index, chunk.checksums));
+    RETURN_IF_ERROR(compare_checksums(input.initial_checksums, row_index, chunk.checksums));
+    for (const data::StoredBatch& stored_batch : chunk.batches) {
+      const data::ExampleBatch batch = stored_batch.get_batch();
+      for (size_t row = 0; row < batch.get_row_count(); ++row, ++row_index) {
+        metrics.add_example(metrics.score_label(rows.predictions[row_index], batch.labels[row],
+                                                batch.get_weight(row)),
+                            batch.kept_texts.empty() ? nullptr : &batch.kept_texts[row],
+                            row_index < input.initial_predictions.size()
+                                ? std::optional(input.initial_predictions[row_index])
+                                : std::nullopt);
+      }
+      row_index += batch.bad_row_count;
+    }
+    return options.check_interrupt();
+  };
+  if (rows.predictions.empty()) return Status(ErrorCode::kFailedPrecondition, "it has no rows");
+  RETURN_IF_ERROR(data::scan_rows<Chunk>(input.manifest, add_batch, add_chunk).status());
   return require_weight(std::move(metrics));
 }
 

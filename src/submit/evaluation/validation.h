@@ -38,6 +38,13 @@ class QualityMetrics {
 Result<QualityMetrics> validate_model(const RunOptions& options, const pb::ModelSettings& settings,
                                       const ModelSubset& model, const ValidationInput& input);
 
+// The same with the predictions of workers. Requires that input has no initial_model.
+//
+// Both return kFailedPrecondition if workers have predicted other rows than those of input.
+Result<QualityMetrics> validate_predictions(const RunOptions& options, pb::ModelKind kind,
+                                            const RowPredictions& rows,
+                                            const ValidationInput& input);
+
 // Scores every row of manifest, whose kept text is its slice.
 Result<QualityMetrics> evaluate_stored_model(const pb::ModelSettings& settings,
                                              const models::ModelScorer& scorer,

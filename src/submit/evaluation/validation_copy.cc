@@ -16,6 +16,7 @@
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/store/stored_model.h"
+#include "object_store/byte_source.h"
 #include "object_store/directory.h"
 #include "protocol/restored_job.h"
 #include "submit/job_errors.h"
@@ -68,7 +69,9 @@ std::vector<std::string> list_file_names(const pb::JobSpec& spec, const pb::Vali
 Result<std::string> locate_file(const RunOptions& options, const pb::JobSpec& spec,
                                 const std::string& name) {
   const std::string path = object_store::join_location(options.scratch_directory, name);
-  if (std::error_code error; std::filesystem::exists(path, error)) return path;
+  if (std::error_code error;
+      !options.scratch_directory.empty() && std::filesystem::exists(path, error))
+    return path;
   ASSIGN_OR_RETURN(const auto directory,
                    object_store::open_directory(spec.submission().validation().directory(),
                                                 {.stop_token = options.stop_token}));
@@ -83,6 +86,12 @@ Result<bool> has_all_files(const RunOptions& options, const pb::JobSpec& spec) {
     RETURN_IF_ERROR(status);
   }
   return true;
+}
+
+bool is_seekable(const pb::Manifest& manifest) {
+  return std::ranges::none_of(manifest.files(), [](const pb::InputFile& file) {
+    return file.is_compressed() || file.is_converted();
+  });
 }
 
 struct WrittenFile {
@@ -330,6 +339,17 @@ Result<pb::Manifest> open_validation_copy(const RunOptions& options, const pb::J
     source.validation_paths = {location};
   }
   return make_validation_manifest(source, spec);
+}
+
+Result<pb::Manifest> open_shared_validation_rows(const RunOptions& options,
+                                                 const pb::JobSpec& spec) {
+  if (std::ranges::all_of(options.validation_paths, object_store::is_url)) {
+    Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
+    if (manifest.ok() && is_seekable(*manifest)) return manifest;
+  }
+  RunOptions source = options;
+  if (!options.output_url.empty()) source.scratch_directory.clear();
+  return open_validation_copy(source, spec);
 }
 
 Result<std::optional<pb::Manifest>> open_init_model_copy(const RunOptions& options,

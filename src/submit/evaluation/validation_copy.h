@@ -21,6 +21,11 @@ Status pin_validation_rows(const RunOptions& options, const pb::Workload& worklo
 // Requires that spec has a copy.
 Result<pb::Manifest> open_validation_copy(const RunOptions& options, const pb::JobSpec& spec);
 
+// Returns the files that other machines can probably read: --validation itself if it is remote and
+// seekable, and else the copy. The former may have changed since the copy was made.
+Result<pb::Manifest> open_shared_validation_rows(const RunOptions& options,
+                                                 const pb::JobSpec& spec);
+
 // Returns the same rows with the features of the model at model_location, if the job drops some.
 Result<std::optional<pb::Manifest>> open_init_model_copy(const RunOptions& options,
                                                          const pb::JobSpec& spec,

@@ -48,6 +48,19 @@ Status add_initial_predictions(const RunOptions& options, const pb::Manifest& ma
       .status();
 }
 
+// Replaces input.initial_model with its predictions.
+Status predict_with_initial_model(const RunOptions& options, ValidationInput& input) {
+  const std::vector<float> preferred_predictions = std::exchange(input.initial_predictions, {});
+  RETURN_IF_ERROR(add_initial_predictions(options, input.manifest, *input.initial_model, input));
+  input.initial_model.reset();
+  for (size_t row = 0;
+       row < std::min(preferred_predictions.size(), input.initial_predictions.size()); ++row) {
+    if (!std::isnan(preferred_predictions[row]))
+      input.initial_predictions[row] = preferred_predictions[row];
+  }
+  return {};
+}
+
 // Reading and indexing the rows take most of a validation's time, and need no trained value.
 Status retain_rows(const RunOptions& options, ValidationInput& input) {
   constexpr uint64_t kFreeMemoryDivisor = 8;
@@ -90,13 +103,18 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
   return {};
 }
 
-Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec& spec,
-                                   SubsetSource get_initial_values) {
+Result<ValidationInput> open_input(const RunOptions& options, const pb::JobSpec& spec) {
   Result<pb::Manifest> manifest = open_validation_copy(options, spec);
   RETURN_IF_ERROR(name_option("the copy of --validation", manifest.status()));
   ValidationInput input = {.manifest = *std::move(manifest)};
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   input.reader_options = models::get_model(workload.model().kind()).get_reader_options();
+  return input;
+}
+
+Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec& spec,
+                                   SubsetSource get_initial_values) {
+  ASSIGN_OR_RETURN(ValidationInput input, open_input(options, spec));
   KeyCollector collector(spec.shard_count());
   RETURN_IF_ERROR(name_option("--validation", collect_keys(options, input.manifest, collector)));
   if (!compares_with_initial_model(options, spec)) {
@@ -127,8 +145,9 @@ Result<ModelSubset> fetch_initial_values(RunOptions options, uint64_t job_id, co
 // Clears needs_initial_rows as soon as the training may change the servers' rows.
 Result<ModelSubset> load_initial_values(const RunOptions& options, const pb::JobSpec& spec,
                                         const KeySet& keys, std::atomic<bool>& needs_initial_rows) {
-  Result<ModelSubset> values = Status(ErrorCode::kAborted, "the load has rescaled its rows");
-  if (spec.init_model_scale() == 0) values = fetch_initial_values(options, spec.job_id(), keys);
+  const Status status = get_model_settings(spec, ModelVersion::kInitial).status();
+  Result<ModelSubset> values =
+      status.ok() ? fetch_initial_values(options, spec.job_id(), keys) : status;
   needs_initial_rows = false;
   if (values.ok() || options.stop_token.stop_requested()) return values;
   ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
@@ -136,7 +155,29 @@ Result<ModelSubset> load_initial_values(const RunOptions& options, const pb::Job
   return read_model_subset(options, spec, location, keys);
 }
 
+// Returns the rows that the workers are to predict, or kNotFound if this process is to.
+Result<pb::Manifest> make_worker_manifest(const RunOptions& options, const pb::JobSpec& spec) {
+  // Fewer rows take this process no longer than the workers need to connect to the servers.
+  constexpr uint64_t kMinRowCount = 100'000;
+  constexpr uint64_t kMaxRowCount = uint64_t{1} << 30;
+  const Status not_found(ErrorCode::kNotFound, "the workers are not needed");
+  if (options.owns_cluster || !has_validating_workers(spec)) return not_found;
+  Result<pb::Manifest> manifest = open_shared_validation_rows(options, spec);
+  return manifest.ok() && manifest->estimated_row_count() >= kMinRowCount &&
+                 manifest->estimated_row_count() <= kMaxRowCount
+             ? manifest
+             : not_found;
+}
+
 }  // namespace
+
+Status add_keys(const RunOptions& options, uint32_t shard_count, ValidationInput& input) {
+  if (input.keys.get_key_count() > 0) return {};
+  KeyCollector collector(shard_count);
+  RETURN_IF_ERROR(collect_keys(options, input.manifest, collector));
+  input.keys = std::move(collector).build_set();
+  return {};
+}
 
 Result<ValidationInput> read_validation_input(const RunOptions& options, const pb::JobSpec& spec) {
   return make_input(options, spec, [&](const ValidationInput& input) {
@@ -145,7 +186,8 @@ Result<ValidationInput> read_validation_input(const RunOptions& options, const p
 }
 
 ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobSpec& spec,
-                                       const pb::Workload& workload) {
+                                       const pb::Workload& workload)
+    : options_(options) {
   if (!models::get_model(workload.model().kind()).is_predictive()) return;
   if (compares_with_initial_model(options, spec)) {
     label_check_needs_initial_rows_ = true;
@@ -158,15 +200,47 @@ ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobS
   }
   if (options.validation_paths.empty()) return;
   needs_initial_rows_ = compares_with_initial_model(options, spec);
-  task_.emplace(options, [this, &spec](const RunOptions& options) -> Result<ValidationInput> {
+  task_.emplace(options, [this, &spec](const RunOptions& options) {
     const absl::Cleanup allow_training = [this] { needs_initial_rows_ = false; };
-    const auto get_initial_values = [&](const ValidationInput& input) {
-      return load_initial_values(options, spec, input.keys, needs_initial_rows_);
-    };
-    ASSIGN_OR_RETURN(ValidationInput input, make_input(options, spec, get_initial_values));
-    RETURN_IF_ERROR(retain_rows(options, input));
-    return input;
+    return prepare_input(options, spec);
   });
+}
+
+Result<ValidationInput> ValidationPrefetch::prepare_input(const RunOptions& options,
+                                                          const pb::JobSpec& spec) {
+  if (const Result<pb::Manifest> rows = make_worker_manifest(options, spec); rows.ok()) {
+    prediction_task_.emplace(options_, [&spec, rows = *rows](const RunOptions& options) {
+      return collect_predictions(options, spec, ModelVersion::kSealed, rows);
+    });
+    if (!compares_with_initial_model(options, spec)) return open_input(options, spec);
+    Result<RowPredictions> initial =
+        Status(ErrorCode::kAborted, "this job drops some of its features");
+    if (spec.submission().validation().init_model_rows_hash() == 0) {
+      initial = collect_predictions(options, spec, ModelVersion::kInitial, *rows);
+    }
+    if (initial.ok()) {
+      needs_initial_rows_ = false;
+      ASSIGN_OR_RETURN(ValidationInput input, open_input(options, spec));
+      ASSIGN_OR_RETURN(input.initial_model_location, locate_planned_init_model(options, spec));
+      input.initial_predictions = std::move(initial->predictions);
+      input.initial_checksums = std::move(initial->checksums);
+      return input;
+    }
+    RETURN_IF_ERROR(options.check_interrupt());
+    spdlog::info("this machine validates --init-model: {}", initial.status().message());
+  }
+  const auto get_initial_values = [&](const ValidationInput& input) {
+    return load_initial_values(options, spec, input.keys, needs_initial_rows_);
+  };
+  ASSIGN_OR_RETURN(ValidationInput input, make_input(options, spec, get_initial_values));
+  RETURN_IF_ERROR(prediction_task_ ? predict_with_initial_model(options, input)
+                                   : retain_rows(options, input));
+  return input;
+}
+
+Result<RowPredictions> ValidationPrefetch::take_worker_predictions() {
+  if (!prediction_task_) return Status(ErrorCode::kNotFound, "the workers were not asked");
+  return prediction_task_->take_value();
 }
 
 Result<ValidationInput> ValidationPrefetch::take_input() {

@@ -7,6 +7,7 @@
 #include "submit/background_task.h"
 #include "submit/evaluation/label_check.h"
 #include "submit/evaluation/model_subset.h"
+#include "submit/evaluation/worker_predictions.h"
 
 namespace spotps::submit {
 
@@ -19,23 +20,28 @@ struct IndexedBatch {
 struct ValidationInput {
   pb::Manifest manifest;
   data::ReaderOptions reader_options;  // What the model needs of manifest.
-  KeySet keys;
+  KeySet keys;  // Empty until add_keys is called, if workers are to predict the rows.
   // All rows, with indexes into keys. If it is empty, the validation reads them again.
   std::vector<std::vector<IndexedBatch>> chunks;
-  // Both are set if the model is compared with --init-model.
-  std::string initial_model_location;
-  std::optional<ModelSubset> initial_model;
-  // If the job drops features of --init-model, these are its predictions with them. One for each
-  // row, malformed ones included; NaN for a row that it cannot read.
+  std::string initial_model_location;  // Set if the model is compared with --init-model.
+  // That model's predictions: one for each row, malformed ones included. Otherwise empty, or NaN
+  // for a row that initial_model is to predict.
   std::vector<float> initial_predictions;
+  std::vector<uint16_t> initial_checksums;  // Of the rows that workers have made them for.
+  std::optional<ModelSubset> initial_model;
 };
 
 // Reads the pinned rows of --validation, which spec must have, and the warm-start model's files.
 Result<ValidationInput> read_validation_input(const RunOptions& options, const pb::JobSpec& spec);
 
+// Sets input.keys, unless it has them.
+Status add_keys(const RunOptions& options, uint32_t shard_count, ValidationInput& input);
+
 // Prepares the ValidationInput of a submitted job in the background. It fetches the warm start's
 // values from the servers, between the load and the training, and reads the model's files only if
 // it misses that interval. It keeps the rows in memory if they fit.
+//
+// If the rows are many and the model has a network, it has the workers predict them instead.
 class ValidationPrefetch {
  public:
   // Does nothing unless the job is predictive. spec must outlive it.
@@ -48,12 +54,20 @@ class ValidationPrefetch {
   // Waits for the result. Call it at most once.
   Result<ValidationInput> take_input();
 
+  // The same for the trained model's predictions, after take_input. Returns kNotFound if the
+  // workers were not asked.
+  Result<RowPredictions> take_worker_predictions();
+
   // The same for the label check. The result has no rows if the job needs none.
   Result<LabelAgreement> take_label_agreement();
 
  private:
+  Result<ValidationInput> prepare_input(const RunOptions& options, const pb::JobSpec& spec);
+
+  const RunOptions options_;
   std::atomic<bool> needs_initial_rows_ = false;
   std::atomic<bool> label_check_needs_initial_rows_ = false;
+  std::optional<BackgroundTask<Result<RowPredictions>>> prediction_task_;  // task_ starts it.
   std::optional<BackgroundTask<Result<ValidationInput>>> task_;
   std::optional<BackgroundTask<Result<LabelAgreement>>> label_task_;
 };

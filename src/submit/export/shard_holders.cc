@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
 #include <mutex>
+#include <numeric>
 #include <set>
 
 #include "base/ordered_tasks.h"
@@ -69,6 +69,13 @@ class HolderSelector {
         version_(version),
         first_holder_ids_(choose_first_holders(job.shard_map())),
         shard_map_(job.shard_map()) {}
+
+  std::vector<protocol::ShardId> list_shards_by_first_holder() const {
+    std::vector<protocol::ShardId> shards(first_holder_ids_.size());
+    std::iota(shards.begin(), shards.end(), 0);
+    std::ranges::stable_sort(shards, {}, [&](size_t shard) { return first_holder_ids_[shard]; });
+    return shards;
+  }
 
   // Thread-safe, with one client for each thread.
   Status process_shard(client::OperatorClient& client, protocol::ShardId shard,
@@ -198,19 +205,20 @@ Status process_shards(const RunOptions& options, const pb::JobReply& job, int th
   const std::stop_callback forward_stop(options.stop_token, [&] { stop_source.request_stop(); });
   Status first_error;
   HolderSelector selector(options, job, version);
-  const int shard_count = job.shard_map().shards_size();
-  std::atomic<int> next_shard = 0;
-  const auto process_remaining_shards = [&]() -> Status {
+  // Consecutive shards have the same server, so a thread opens few connections.
+  const std::vector<protocol::ShardId> shards = selector.list_shards_by_first_holder();
+  thread_count = std::min<int>(thread_count, shards.size());
+  const auto process_range = [&](uint64_t thread_index) -> Status {
     ASSIGN_OR_RETURN(const auto client,
                      client::OperatorClient::create(options.cluster, stop_source.get_token()));
-    for (int shard = next_shard++; shard < shard_count; shard = next_shard++) {
-      RETURN_IF_ERROR(selector.process_shard(*client, shard, process));
+    const size_t end_index = shards.size() * (thread_index + 1) / thread_count;
+    for (size_t index = shards.size() * thread_index / thread_count; index < end_index; ++index) {
+      RETURN_IF_ERROR(selector.process_shard(*client, shards[index], process));
     }
     return {};
   };
-  thread_count = std::min(thread_count, shard_count);
-  RETURN_IF_ERROR(base::run_parallel_tasks(thread_count, thread_count, [&](uint64_t) {
-    const Status status = process_remaining_shards();
+  RETURN_IF_ERROR(base::run_parallel_tasks(thread_count, thread_count, [&](uint64_t thread_index) {
+    const Status status = process_range(thread_index);
     if (!status.ok() && stop_source.request_stop()) first_error = status;
     return Status();
   }));

@@ -1,0 +1,198 @@
+#include "submit/evaluation/worker_predictions.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <map>
+
+#include "base/hash.h"
+#include "base/ordered_tasks.h"
+#include "base/random.h"
+#include "data/example_reader.h"
+#include "data/stored_batch.h"
+#include "models/model.h"
+#include "protocol/messaging.h"
+#include "rpc/timing.h"
+
+namespace spotps::submit {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each chunk connects to all servers and fetches the dense layers and the frequent rows again.
+constexpr uint64_t kChunkRowCount = 1 << 16;
+constexpr base::Duration kSubmitterPollInterval = 50ms;
+constexpr base::Duration kWorkerPollInterval = 100ms;
+
+Result<std::vector<data::StoredBatch>> read_chunk(const pb::ChunkReply& assignment,
+                                                  const data::ReaderOptions& reader_options) {
+  pb::Manifest manifest;
+  const uint32_t chunk_count = assignment.task().chunk_count();
+  if (!manifest.ParseFromString(assignment.task().manifest()) ||
+      assignment.chunk_index() >= chunk_count) {
+    return Status(ErrorCode::kDataLoss, "the validation task is malformed");
+  }
+  const auto get_position = [&](uint64_t index) {
+    return static_cast<uint64_t>(__uint128_t{manifest.position_count()} * index / chunk_count);
+  };
+  std::vector<data::StoredBatch> batches;
+  RETURN_IF_ERROR(data::make_example_reader(manifest, reader_options)
+                      ->read_range(get_position(assignment.chunk_index()),
+                                   get_position(assignment.chunk_index() + 1),
+                                   [&](const data::ExampleBatch& batch) {
+                                     batches.emplace_back(batch);
+                                     return Status();
+                                   }));
+  return batches;
+}
+
+Status predict_chunk(const RunOptions& options, const pb::JobReply& job, ModelVersion version,
+                     const pb::ChunkReply& assignment, int thread_count,
+                     pb::PredictedChunk& chunk) {
+  pb::ModelSettings settings;
+  if (!settings.ParseFromString(assignment.task().model_settings())) {
+    return {ErrorCode::kDataLoss, "the model_settings of the validation task are malformed"};
+  }
+  ASSIGN_OR_RETURN(const std::vector<data::StoredBatch> batches,
+                   read_chunk(assignment, models::get_model(settings.kind()).get_reader_options()));
+  KeyCollector collector(job.spec().shard_count());
+  RETURN_IF_ERROR(base::run_parallel_tasks(batches.size(), thread_count, [&](uint64_t index) {
+    collector.add_keys(batches[index].get_batch().keys);
+    return Status();
+  }));
+  const KeySet keys = std::move(collector).build_set();
+  ASSIGN_OR_RETURN(const ModelSubset model,
+                   fetch_model_subset(options, job, version, settings, keys));
+  const auto predict_batch = [&](uint64_t index, int) -> Result<base::Completion> {
+    data::ExampleBatch batch = batches[index].get_batch();
+    RowPredictions rows;
+    append_row_checksums(batch, rows.checksums);
+    const std::vector<uint64_t> indexes = keys.find_indexes(batch.keys);
+    batch.keys = indexes;
+    model.predict_batch(batch, rows.predictions);
+    rows.predictions.resize(rows.checksums.size(), NAN);
+    return base::Completion([&, rows = std::move(rows)] {
+      chunk.mutable_predictions()->Add(rows.predictions.begin(), rows.predictions.end());
+      chunk.mutable_row_checksums()->append(reinterpret_cast<const char*>(rows.checksums.data()),
+                                            std::span(rows.checksums).size_bytes());
+      return options.check_interrupt();
+    });
+  };
+  return base::run_ordered_tasks(batches.size(), thread_count, predict_batch);
+}
+
+Status run_chunk_loop(const RunOptions& options, uint64_t job_id, ModelVersion version,
+                      int thread_count) {
+  ASSIGN_OR_RETURN(const auto client,
+                   client::OperatorClient::create(options.cluster, options.stop_token));
+  pb::Message message;
+  message.set_job_id(job_id);
+  pb::ChunkRequest& request = *message.mutable_chunk_request();
+  request.set_reads_initial_rows(version == ModelVersion::kInitial);
+  for (Status status;;) {
+    ASSIGN_OR_RETURN(
+        const pb::Message reply,
+        client->call_coordinator(message, pb::Message::kChunkReply, options.outage_timeout));
+    RETURN_IF_ERROR(status);
+    request.clear_chunk();
+    const pb::ChunkReply& assignment = reply.chunk_reply();
+    if (assignment.has_ended()) return {};
+    if (!assignment.has_task()) {
+      RETURN_IF_ERROR(client->sleep_for(kWorkerPollInterval));
+      continue;
+    }
+    pb::PredictedChunk& chunk = *request.mutable_chunk();
+    const Result<pb::JobReply> job = client->fetch_job(job_id, options.outage_timeout);
+    status = job.ok() ? predict_chunk(options, *job, version, assignment, thread_count, chunk)
+                      : job.status();
+    if (!status.ok()) {
+      chunk.Clear();
+      chunk.set_failure_reason(protocol::sanitize_failure_reason(status.message()));
+    }
+    chunk.set_task_id(assignment.task().id());
+    chunk.set_index(assignment.chunk_index());
+  }
+}
+
+Result<RowPredictions> join_chunks(const std::map<uint32_t, pb::PredictedChunk>& chunks) {
+  RowPredictions rows;
+  for (const auto& [index, chunk] : chunks) {
+    const std::string& checksums = chunk.row_checksums();
+    if (checksums.size() != chunk.predictions_size() * sizeof(uint16_t)) {
+      return make_error(ErrorCode::kDataLoss, "chunk {} has {} predictions and {} checksum bytes",
+                        index, chunk.predictions_size(), checksums.size());
+    }
+    const size_t first_row = rows.predictions.size();
+    rows.predictions.insert(rows.predictions.end(), chunk.predictions().begin(),
+                            chunk.predictions().end());
+    rows.checksums.resize(rows.predictions.size());
+    checksums.copy(reinterpret_cast<char*>(rows.checksums.data() + first_row), checksums.size());
+  }
+  return rows;
+}
+
+}  // namespace
+
+void append_row_checksums(const data::ExampleBatch& batch, std::vector<uint16_t>& checksums) {
+  for (size_t row = 0; row < batch.get_row_count(); ++row) {
+    uint64_t sum = 0;
+    for (size_t index = batch.row_offsets[row]; index < batch.row_offsets[row + 1]; ++index) {
+      const float value = batch.values.empty() ? 1 : batch.values[index];
+      sum += (batch.keys[index] ^ 0x9e3779b97f4a7c15) *
+             (2 * uint64_t{std::bit_cast<uint32_t>(value)} + 1);
+    }
+    checksums.push_back(static_cast<uint16_t>(base::mix64(sum)));
+  }
+  checksums.resize(checksums.size() + batch.bad_row_count);
+}
+
+bool has_validating_workers(const pb::JobSpec& spec) {
+  return spec.model() == "dcn" && spec.submission().has_validation();
+}
+
+Result<RowPredictions> collect_predictions(const RunOptions& options, const pb::JobSpec& spec,
+                                           ModelVersion version, const pb::Manifest& manifest) {
+  ASSIGN_OR_RETURN(const pb::ModelSettings settings, get_model_settings(spec, version));
+  pb::ValidationTask task;
+  task.set_id(base::generate_system_random() | 1);
+  task.set_manifest(manifest.SerializeAsString());
+  task.set_model_settings(settings.SerializeAsString());
+  task.set_chunk_count(manifest.estimated_row_count() / kChunkRowCount + 1);
+  ASSIGN_OR_RETURN(const auto client,
+                   client::OperatorClient::create(options.cluster, options.stop_token));
+  std::map<uint32_t, pb::PredictedChunk> chunks;
+  for (bool has_task = false;;) {
+    pb::Message message;
+    message.set_job_id(spec.job_id());
+    pb::ValidationRequest& request = *message.mutable_validation_request();
+    request.set_reads_initial_rows(version == ModelVersion::kInitial);
+    if (!has_task) *request.mutable_task() = task;
+    request.mutable_task()->set_id(task.id());
+    for (uint32_t index = 0; index < task.chunk_count(); ++index) {
+      if (!chunks.contains(index)) request.add_missing_chunks(index);
+    }
+    if (request.missing_chunks().empty()) return join_chunks(chunks);
+    ASSIGN_OR_RETURN(message, client->call_coordinator(message, pb::Message::kValidationReply,
+                                                       options.outage_timeout));
+    pb::ValidationReply& reply = *message.mutable_validation_reply();
+    if (reply.is_abandoned()) {
+      return Status(ErrorCode::kUnavailable,
+                    reply.failure_reason().empty() ? "no worker is left" : reply.failure_reason());
+    }
+    has_task = reply.has_task();
+    for (pb::PredictedChunk& chunk : *reply.mutable_chunks()) chunks[chunk.index()].Swap(&chunk);
+    if (reply.chunks().empty()) RETURN_IF_ERROR(client->sleep_for(kSubmitterPollInterval));
+  }
+}
+
+void predict_validation_chunks(RunOptions options, uint64_t job_id, ModelVersion version,
+                               int thread_count) {
+  options.outage_timeout = rpc::kReassignmentDeadline;
+  const Status status = run_chunk_loop(options, job_id, version, thread_count);
+  if (status.ok() || status.code() == ErrorCode::kAborted) return;
+  spdlog::info("this worker does not predict validation rows: {}", status.message());
+}
+
+}  // namespace spotps::submit

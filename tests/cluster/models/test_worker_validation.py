@@ -1,0 +1,58 @@
+"""The workers of a `dcn` job predict its validation rows."""
+
+import json
+import signal
+
+import pytest
+
+from harness import run_spotps
+from standing_cluster import StandingCluster
+
+VALIDATION = "synthetic:rows=140000,held_out"
+NETWORK = ["--model=dcn", "--embedding-dimension=4", "--hidden-units=16", "--cross-layers=0",
+           "--servers=3", "--epochs=1"]
+
+
+def evaluate_model(model, data):
+    return json.loads(run_spotps("evaluate", "--json", "--model", model, "--data", data).stdout)
+
+
+def run_night(cluster, name, validation, *arguments):
+    """Returns the report and the submitter's log."""
+    submitter, workers = cluster.start_job(
+        name, [*NETWORK, "--data=synthetic:rows=60000", "--validation", validation, *arguments])
+    for process in [submitter, *workers]:
+        process.wait_for_success()
+    return json.loads((cluster.directory / name / "report.json").read_text()), submitter.read_log()
+
+
+def test_figures_of_both_models_equal_those_of_evaluate(start_spotps, tmp_path):
+    cluster = StandingCluster(start_spotps, tmp_path)
+    validation = tmp_path / "validation.spotps"
+    run_spotps("convert", "--data", VALIDATION, "--output", validation)
+    first_report, first_log = run_night(cluster, "first", VALIDATION)
+    report, log = run_night(cluster, "second", validation, "--init-model", tmp_path / "first/model")
+    for text in [first_log, log]:
+        assert "the workers have predicted 140000 validation rows" in text
+        assert "this machine validates" not in text
+    figures = evaluate_model(tmp_path / "second/model", validation)
+    for name in ["example_count", "log_loss", "auc", "calibration"]:
+        assert report[f"validation_{name}"] == pytest.approx(figures[name], rel=1e-6)
+    assert report["validation_init_model_loss"] == pytest.approx(
+        first_report["validation_log_loss"], rel=1e-6)
+
+
+def test_submitter_validates_if_no_worker_is_left(start_spotps, tmp_path):
+    cluster = StandingCluster(start_spotps, tmp_path)
+    arguments = [*NETWORK, "--data=synthetic:rows=60000", "--validation", VALIDATION]
+    submitter, workers = cluster.start_job("model", [*arguments, "--compute-time-ms=5"])
+    cluster.wait_for_first_commit()
+    submitter.send_signal(signal.SIGKILL)
+    for worker in workers:
+        worker.wait_for_success()
+    result = cluster.run_command("submit", *arguments, "--compute-time-ms=5", "--output",
+                                 tmp_path / "model")
+    assert "this machine validates the model: no worker is left" in result.stderr
+    report = json.loads((tmp_path / "model/report.json").read_text())
+    assert report["validation_log_loss"] == pytest.approx(
+        evaluate_model(tmp_path / "model/model", VALIDATION)["log_loss"], rel=1e-6)
