@@ -9,6 +9,9 @@ namespace {
 constexpr double kMinRunCount = 8;
 // A run that is this much shorter than the longest takes hardly less time than a longer one.
 constexpr double kMaxLengthRatio = 16;
+// The runs of a job that prefetches its pulls hide each other's exchanges, so only their fixed
+// bytes limit how short they are.
+constexpr double kMaxPrefetchedLengthRatio = 4;
 // Below this compute time, a run's fixed costs outweigh what more workers in parallel gain.
 constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 // The least compute time for which part of a split is worth a read of its own.
@@ -28,8 +31,10 @@ double RunLengths::get_min_run_length(double open_count, base::Duration unit_tim
                                       uint32_t max_length) const {
   const base::Duration time = std::min(std::max(context_.timing.get_exchange_time(), kMinRunTime),
                                        context_.options.run_time);
-  const double length = std::min(count_units_within(time, unit_time),
-                                 std::max(open_count / kMinRunCount, max_length / kMaxLengthRatio));
+  double length = std::min(count_units_within(time, unit_time),
+                           std::max(open_count / kMinRunCount, max_length / kMaxLengthRatio));
+  if (progress_.get_spec().max_pipeline_depth() > 0)
+    length = std::min(length, max_length / kMaxPrefetchedLengthRatio);
   return std::clamp<double>(std::floor(length), 1, max_length);
 }
 

@@ -292,18 +292,17 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadStat
 std::optional<base::Duration> TimingModel::get_time_to_next_grant(const WorkerState& worker,
                                                                   const AttemptState& attempt,
                                                                   base::TimePoint now) const {
-  base::Duration remaining_time =
-      attempt.units.size() * get_expected_time(worker) - attempt.get_compute_time(now);
+  const base::Duration expected_time = attempt.units.size() * get_expected_time(worker);
+  base::Duration remaining_time = expected_time - attempt.get_compute_time(now);
   if (compute_times_.is_empty() || -remaining_time > get_attempt_time(attempt.units.size())) {
     return std::nullopt;
   }
+  // Both pulls take equally long, so the starts are one computation apart. A run that is early
+  // waits for the cores, which adds to the expected time and so delays later grants.
+  if (prefetches_pulls_)
+    return std::max(kZero, attempt.started_at + expected_time - options_.tick_interval - now);
   if (attempt.phase != pb::ATTEMPT_COMPUTING) remaining_time += get_typical_server_wait();
-  // A pulled run ages while it waits for the cores. One tick covers this grant's delay, and one the
-  // coding of the rows.
-  const base::Duration lead_time = prefetches_pulls_
-                                       ? pull_times_.get_mean() + 2 * options_.tick_interval
-                                       : options_.grant_lead_time;
-  return std::max(kZero, remaining_time - lead_time);
+  return std::max(kZero, remaining_time - options_.grant_lead_time);
 }
 
 bool TimingModel::are_servers_queueing() const {
