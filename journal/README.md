@@ -23,6 +23,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [What each scheduling mechanism gains](scheduling-mechanisms.md)
 - [Splitting the scheduler](scheduler-parts.md)
 - [The deep model on a fleet](deep-fleet.md)
+- [The deep night](deep-night.md)
 - [An attempt covers a run of units](runs-of-units.md)
 - [Assign early, grant late](splits.md)
 - [Parts of splits, for heavy models](split-parts.md)
