@@ -63,6 +63,34 @@ TEST(RunsTest, RunsStayWithinTheLimitOnUnitsInFlight) {
   EXPECT_GT(fleet.get_worker(0).max_granted_run_length, 1);
 }
 
+TEST(RunsTest, PrefetchedRunsAreAShareOfTheLimitAlthoughExchangesAreLonger) {
+  FleetOptions options = make_run_options(12);
+  options.scheduling.set_max_pipeline_depth(1);
+  options.scheduling.set_max_run_length(16);
+  options.scheduling.set_max_units_in_flight(12 * 2 * 5);
+  options.server_delay = 100ms;
+  FleetSimulation fleet(options);
+  fleet.run_for(5s);
+  fleet.take_measurements();
+  const uint64_t unit_count = fleet.get_status().committed_unit_count();
+  fleet.run_for(20s);
+  EXPECT_NEAR(static_cast<double>(fleet.get_status().committed_unit_count() - unit_count) /
+                  static_cast<double>(fleet.take_measurements().committed_run_count),
+              5, 1);
+}
+
+TEST(RunsTest, PrefetchingWorkerGetsItsNextRunWithoutReportingTheEndOfAPull) {
+  const SchedulerOptions options;
+  const TimingModel timing(options, /*emulated_time=*/10ms, /*prefetches_pulls=*/true);
+  const WorkerState worker{};
+  AttemptState attempt{};
+  attempt.units = {0, 8};
+  attempt.phase = pb::ATTEMPT_PULLING;
+  const base::TimePoint grant_time = attempt.started_at + 80ms - options.tick_interval;
+  EXPECT_EQ(timing.get_time_to_next_grant(worker, attempt, grant_time - 5ms), 5ms);
+  EXPECT_EQ(timing.get_time_to_next_grant(worker, attempt, grant_time), 0ms);
+}
+
 TEST(RunsTest, BadUnitInARunIsNamed) {
   for (const bool kills_worker : {false, true}) {
     FleetSimulation fleet(make_run_options(4));
