@@ -6,8 +6,9 @@ that an example brings as many new keys, on average, as one of the whole job.
 
 The part `sparse` has a network of a few weights, so its workers are fast and all traffic is that
 of the embeddings. The part `total` has the default network, and `dense` is their difference.
-The part `replay` is `sparse` with workers that only pull and push the recorded keys of its units.
-They are much cheaper, so that one machine can push as often as a fleet.
+The part `replay` is `total` with workers that only pull and push the recorded keys of its units and
+the dense rows. They are much cheaper, so that one machine can push as often as a fleet. Add
+--compute-time-ms to emulate their computation.
 Other arguments are passed to `train`.
 """
 
@@ -39,8 +40,11 @@ KEY_EXPONENT = 0.767
 PARTS = ["sparse", "total", "replay"]
 # As in src/models/dcn/planner.cc. Servers start the pulls of a job with windows without delay.
 REPLAY_TABLES = [
-    "embeddings:float32:16:rowwise-adagrad:initial_stddev=0.1:storage=float16:wire=int2",
-    "dense:float32:64:muon"]
+    "embeddings:float32:16:rowwise-adagrad:initial_stddev=0.1:storage=float16",
+    "dense:float32:20096:muon"]
+# The first and last trace event of each phase.
+PHASES = {"pull": ("pull_started", "pull_finished"), "stage": ("push_started", "staged"),
+          "pull to commit": ("pull_started", "committed")}
 POLL_INTERVAL_SECONDS = 0.25
 COST_NAMES = ["network B", "disk B", "server us", "worker us"]
 
@@ -84,9 +88,8 @@ class TraceReader:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._offsets: dict[Path, int] = {}
-        self._pull_times: dict[str, float] = {}
         self.unit_count = 0
-        self.commits: dict[str, tuple[float, float]] = {}  # The times of pull and commit.
+        self.attempts: dict[str, dict[str, float]] = {}  # The first time of each event.
 
     def read_new_events(self) -> None:
         for path in self._directory.glob("*.tsv"):
@@ -95,26 +98,26 @@ class TraceReader:
                 lines = trace_file.read().split("\n")[:-1]
             self._offsets[path] = self._offsets.get(path, 0) + sum(len(line) + 1 for line in lines)
             for seconds, _, event, attempt_id, _, _ in (line.split("\t") for line in lines):
-                if event == "pull_started":
-                    self._pull_times.setdefault(attempt_id, float(seconds))
-                elif event == "committed":
-                    self.unit_count += 1
-                    self.commits[attempt_id] = (self._pull_times[attempt_id], float(seconds))
+                self.attempts.setdefault(attempt_id, {}).setdefault(event, float(seconds))
+                self.unit_count += event == "committed"
 
 
 def print_latencies(first: Sample, last: Sample, traces: TraceReader, run_size: int) -> None:
-    times = np.array([entry for entry in traces.commits.values()
-                      if first.monotonic_seconds < entry[1] <= last.monotonic_seconds])
-    median_ms, tail_ms = 1000 * np.percentile(times[:, 1] - times[:, 0], [50, 99])
+    attempts = [times for times in traces.attempts.values()
+                if first.monotonic_seconds < times.get("committed", 0) <= last.monotonic_seconds]
     example_count = (last.unit_count - first.unit_count) * run_size
     key_count, table_bytes = (sum(server[name] for server in last.status["servers"])
                               for name in ["row_count", "table_bytes"])
     print(f"  {example_count / (last.monotonic_seconds - first.monotonic_seconds):.0f} examples/s, "
-          f"{example_count / len(times):.0f} rows in a push, "
+          f"{example_count / len(attempts):.0f} rows in a push, "
           f"{key_count / 2 / last.unit_count / run_size:.2f} new keys for each example, "
           f"{2 * table_bytes / key_count:.1f} B of memory for each key in both replicas")
-    print(f"  pull to commit: p50 {median_ms:.0f} ms, p99 {tail_ms:.0f} ms; longest commit gap "
-          f"{1000 * np.diff(np.sort(times[:, 1])).max():.0f} ms", flush=True)
+    for phase, (start, end) in PHASES.items():
+        percentiles_ms = 1000 * np.percentile([times[end] - times[start] for times in attempts],
+                                              [50, 90, 99])
+        print("  {}: p50 {:.1f}, p90 {:.1f}, p99 {:.1f} ms".format(phase, *percentiles_ms))
+    commit_gaps = np.diff(sorted(times["committed"] for times in attempts))
+    print(f"  longest commit gap: {1000 * commit_gaps.max():.0f} ms", flush=True)
 
 
 def record_keys(data: str, run_size: int, path: Path) -> int:
@@ -140,7 +143,8 @@ def list_job_options(arguments: argparse.Namespace, part: str) -> list[str]:
         key_path = arguments.directory / f"deep-traffic-{row_count}-{arguments.run_size}.keys"
         worker = [arguments.binary.with_name("pull_push_worker"), key_path,
                   record_keys(data, arguments.run_size, key_path), 1]
-        return ["--model=custom", *(f"--table={table}" for table in REPLAY_TABLES),
+        return ["--model=custom",
+                *(f"--table={table}:wire={arguments.wire}" for table in REPLAY_TABLES),
                 f"--worker-command=exec {shlex.join(map(str, worker))}", "--no-in-flight-limit",
                 f"--partitions={4 * arguments.workers}", "--clocks=100000"]
     return ["--model=dcn", f"--data={data}", "--order=time", f"--unit-size={arguments.run_size}",
@@ -185,6 +189,7 @@ def main() -> None:
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS[:2])
     parser.add_argument("--rows", type=float, default=1e7)
     parser.add_argument("--run-size", type=int, default=20_000, help="rows in a unit")
+    parser.add_argument("--wire", default="int2", help="of the tables of the part `replay`")
     arguments, train_arguments = parser.parse_known_args()
     arguments.directory.mkdir(parents=True, exist_ok=True)
     costs = {}

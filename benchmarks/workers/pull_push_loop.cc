@@ -1,6 +1,7 @@
 #include "pull_push_loop.h"
 
 #include <deque>
+#include <numeric>
 #include <thread>
 
 #include "spotps/worker.h"
@@ -11,10 +12,12 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr TableId kTable = 0;
+constexpr TableId kDenseTable = 1;
+constexpr size_t kDenseRowCount = 36;
 
 struct StartedUnit {
   Unit unit;
-  PendingPull pull;
+  std::vector<PendingPull> pulls;
 };
 
 Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
@@ -26,6 +29,15 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
   std::vector<float> gradients(rows.size(), 1);
   for (size_t index = 0; index < rows.size(); index += job.tables[kTable].dimension)
     gradients[index] = first_gradient;
+  std::vector<TableKeys> requests = {{kTable, keys}};
+  std::vector<uint64_t> dense_keys(kDenseRowCount);
+  std::vector<float> dense_rows;
+  if (job.tables.size() > kDenseTable) {
+    std::iota(dense_keys.begin(), dense_keys.end(), 0);
+    dense_rows.resize(kDenseRowCount * job.tables[kDenseTable].dimension);
+    requests.push_back({kDenseTable, dense_keys});
+  }
+  const std::vector<float> dense_gradients(dense_rows.size(), 1);
   std::deque<StartedUnit> started_units;
   Clock::time_point next_start_time;
   while (true) {
@@ -41,14 +53,18 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
       next_start_time += unit_interval;
       const uint64_t unit_index = unit->get_clock() * job.partition_count + unit->get_partition();
       RETURN_IF_ERROR(read_keys(unit->get_clock(), unit_index, keys));
-      ASSIGN_OR_RETURN(PendingPull pull, unit->start_pull(kTable, keys));
-      started_units.push_back({*std::move(unit), std::move(pull)});
+      ASSIGN_OR_RETURN(std::vector<PendingPull> pulls, unit->start_pulls(requests));
+      started_units.push_back({*std::move(unit), std::move(pulls)});
       continue;
     }
     if (started_units.empty()) return {};
     StartedUnit& oldest = started_units.front();
-    RETURN_IF_ERROR(oldest.pull.wait(rows));
-    RETURN_IF_ERROR(oldest.unit.update_pulled(oldest.pull, gradients));
+    RETURN_IF_ERROR(oldest.pulls[kTable].wait(rows));
+    RETURN_IF_ERROR(oldest.unit.update_pulled(oldest.pulls[kTable], gradients));
+    if (!dense_rows.empty()) {
+      RETURN_IF_ERROR(oldest.pulls[kDenseTable].wait(dense_rows));
+      RETURN_IF_ERROR(oldest.unit.update_pulled(oldest.pulls[kDenseTable], dense_gradients));
+    }
     RETURN_IF_ERROR(oldest.unit.start_push().status());
     started_units.pop_front();
   }

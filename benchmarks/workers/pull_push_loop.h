@@ -15,7 +15,9 @@ using KeySource =
 
 // Joins the job at $SPOTPS_COORDINATORS. For each unit it pulls key_count keys of table 0 and
 // pushes a gradient for each, which is 1 in all columns but the first, with up to pipeline_depth
-// pulls in flight. Its i-th unit starts no earlier than i * unit_interval after its first.
+// pulls in flight. Its i-th unit starts no earlier than i * unit_interval after its first. If the
+// job has a second table, a unit also pulls and pushes 36 rows of it, as many as dcn has dense
+// rows.
 Status run_pull_push_worker(size_t key_count, const KeySource& read_keys,
                             uint32_t pipeline_depth = 2,
                             std::chrono::nanoseconds unit_interval = {}, float first_gradient = 1);

@@ -134,7 +134,9 @@ void PushTracker::handle_stage_reply(protocol::AttemptId attempt_id, protocol::S
   // With STALE_MAP the server stays unacknowledged until handle_map_change restages.
   if (reply.outcome() != pb::StageReply::DURABLE) return;
   push.stage_requests.erase(server_id);
-  if (push.stage_requests.empty()) start_commit(push);
+  if (!push.stage_requests.empty()) return;
+  if (staged_handler_) staged_handler_(attempt_id);
+  start_commit(push);
 }
 
 std::vector<PushTracker::Stage> PushTracker::group_slices_by_server(const Push& push) const {

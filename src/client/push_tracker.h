@@ -54,6 +54,11 @@ class PushTracker {
     phase_handler_ = std::move(handler);
   }
 
+  // handler is called when all servers have acknowledged an attempt's stage.
+  void set_staged_handler(std::function<void(protocol::AttemptId)> handler) {
+    staged_handler_ = std::move(handler);
+  }
+
  private:
   struct Push {
     pb::CommitRequest commit;
@@ -86,6 +91,7 @@ class PushTracker {
   CoordinatorLink& link_;
   OutcomeHandler outcome_handler_;
   std::function<void(PushPhase)> phase_handler_;
+  std::function<void(protocol::AttemptId)> staged_handler_;
   PushPhase phase_ = PushPhase::kNone;
   std::map<protocol::AttemptId, Push> pushes_;
   RequestId next_commit_request_id_ = 1;

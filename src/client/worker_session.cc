@@ -84,6 +84,9 @@ WorkerSession::WorkerSession(WorkerSessionOptions options, base::Executor& execu
 void WorkerSession::start(Callbacks callbacks) {
   callbacks_ = std::move(callbacks);
   push_tracker_.set_phase_handler(callbacks_.on_push_phase);
+  push_tracker_.set_staged_handler([this](protocol::AttemptId attempt_id) {
+    notify_event(attempts_.at(attempt_id), AttemptEvent::kStaged);
+  });
   transport_.set_handler(this);
   link_.start();
   last_tick_time_ = last_report_time_ = executor_.now();

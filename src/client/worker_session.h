@@ -32,6 +32,7 @@ enum class AttemptEvent {
   kPullStarted,
   kPullFinished,
   kPushStarted,
+  kStaged,  // Again after each change of the shard map that the commit request has missed.
   kRevoked,
   // The last event of an attempt is one of the following.
   kSaved,

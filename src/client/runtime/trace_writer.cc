@@ -22,6 +22,8 @@ std::string_view get_event_name(AttemptEvent event) {
       return "pull_finished";
     case AttemptEvent::kPushStarted:
       return "push_started";
+    case AttemptEvent::kStaged:
+      return "staged";
     case AttemptEvent::kRevoked:
       return "revoked";
     case AttemptEvent::kSaved:
