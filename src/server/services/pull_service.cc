@@ -237,10 +237,13 @@ class PullService::PullGroup {
     group->partition_reads();
     const size_t thread_count =
         view->compute_pool.count_threads(byte_count, group->shard_reads_.size());
-    for (size_t count = 1; count < thread_count; ++count) {
+    // A read runs what precedes it in its replica's queue, and this thread may serve sockets, whose
+    // stages would wait. That delay costs a model with windows more than a wake-up does.
+    const bool reads_on_this_thread = !view->schema->has_windowed_table();
+    for (size_t count = reads_on_this_thread ? 1 : 0; count < thread_count; ++count) {
       view->compute_pool.submit_task([group, view] { group->read_shards(*view); });
     }
-    group->read_shards(*view);
+    if (reads_on_this_thread) group->read_shards(*view);
   }
 
  private:
