@@ -1,7 +1,7 @@
 """Simulates update rules under delay. See journal/deep-update-rule.md.
 
 A job has round_count rounds, and one round's rows are in flight. A step computes the gradients of
-one window, and applies those that were computed a round earlier.
+one window, and applies those that were computed a round earlier, so the last round is unused.
 """
 
 import copy
@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 import torch
 
-from benchmarks.quality.deep.examples import DEVICE, Examples
+from benchmarks.quality.deep.examples import DEVICE, Batch, Examples
 from benchmarks.quality.deep.network import (PRODUCT_DTYPE, Model, Shape, compute_gradients,
                                              create_model)
 from benchmarks.quality.deep.training import Trainer, add_rows
@@ -201,14 +201,13 @@ class WindowedLayer:
 class DelayedTrainer(Trainer):
     def __init__(self, model: Model, examples: Examples, settings: DelayedSettings) -> None:
         delay = settings.windows_per_round
-        super().__init__(model, examples, len(examples.labels) // (settings.round_count * delay))
-        self.step_count += delay
+        super().__init__(model, examples, examples.row_count // (settings.round_count * delay))
         self.settings = settings
         self.pulled_network = copy.deepcopy(model.network)
         self.layers = [WindowedLayer(stored, pulled, settings) for stored, pulled
                        in zip(model.network.modules(), self.pulled_network.modules())
                        if isinstance(stored, torch.nn.Linear)]
-        keys = self.get_batch()[1].flatten().long()
+        keys = torch.zeros(self.batch_size * examples.field_count, dtype=torch.int64, device=DEVICE)
         self.key_queue = DelayQueue(delay, keys)
         self.gradient_queue = DelayQueue(delay, model.embeddings[keys])
         self.field_multipliers = torch.empty(0)
@@ -222,10 +221,10 @@ class DelayedTrainer(Trainer):
         norms = [rows.norm(dim=(1, 2), keepdim=True) for rows in (sample, sample @ multipliers)]
         self.field_multipliers = multipliers * norms[0] / (norms[1] + 1e-30)
 
-    def take_step(self) -> None:
+    def take_step(self, batch: Batch) -> None:
         settings = self.settings
-        labels, key_indexes = self.get_batch()
-        keys = key_indexes.flatten().long()
+        labels, key_indexes = batch
+        keys = key_indexes.flatten()
         gradients = compute_gradients(self.pulled_network,
                                       self.model.embeddings.index_select(0, keys), labels)
         gradients = gradients.view(*key_indexes.shape, -1)
@@ -240,10 +239,10 @@ class DelayedTrainer(Trainer):
             self.step_index, quantize_rows(gradients, settings.gradient_bits))
 
         window_index = self.step_index[0] - settings.windows_per_round
-        progress = (window_index / self.batch_count).clamp(min=0)
-        warmup_count = max(settings.warmup_fraction * self.batch_count, 1)
+        progress = (window_index / self.step_count).clamp(min=0)
+        warmup_count = max(settings.warmup_fraction * self.step_count, 1)
         warmup_scale = ((window_index + 1) / warmup_count).clamp(0, 1)
-        window_fraction = self.batch_size / (self.model.example_count + len(self.examples.labels))
+        window_fraction = self.batch_size / (self.model.example_count + self.examples.row_count)
         rate = warmup_scale * (1 - progress) * settings.dense_rate * math.sqrt(window_fraction)
         decay = warmup_scale * (1 - progress) * settings.weight_decay * window_fraction
         for layer in self.layers:
@@ -259,7 +258,7 @@ class DelayedTrainer(Trainer):
         add_rows(model.accumulators, keys,
                  squares.mean(1, keepdim=True) if settings.is_rowwise else squares)
         accumulators = model.accumulators.index_select(0, keys)
-        row_count = len(self.examples.labels)
+        row_count = self.examples.row_count
         staleness_fraction = (row_count / settings.round_count
                               / (model.example_count + progress * row_count + 1)).clamp(max=1)
         rate = settings.embedding_rate * warmup_scale

@@ -1,10 +1,10 @@
-"""Reads any --data location into tensors, with the product's readers."""
+"""Streams any --data location as tensors, with the product's readers."""
 
+import contextlib
 import io
-import struct
 import subprocess
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import cast
 
@@ -13,48 +13,42 @@ import torch
 from benchmarks.common import BUILD_DIRECTORY
 
 DEVICE = torch.device("cuda" if torch.cuda.is_available() else "cpu")
-CHUNK_HEADER = struct.Struct("QQ")
+# The labels, and the key indexes as [rows, fields]. An empty field counts as a key of that field.
+Batch = tuple[torch.Tensor, torch.Tensor]
 
 
 @dataclass(frozen=True)
 class Examples:
-    labels: torch.Tensor
-    key_indexes: torch.Tensor  # [rows, fields]. An empty field counts as a key of that field.
-    key_count: int  # Of all inputs that were loaded together.
+    reader: subprocess.Popen[bytes]  # dump_examples.cc
+    location_index: int
+    key_count: int  # Of all inputs that were opened together.
+    field_count: int
+    row_count: int
+    mean_label: float
+
+    def read_batches(self, batch_size: int) -> Iterator[Batch]:
+        """The last batch may be shorter. It must be read before any input is read again."""
+        cast(io.FileIO, self.reader.stdin).write(b"%d\n" % self.location_index)
+        cast(io.FileIO, self.reader.stdin).flush()
+        for first_row in range(0, self.row_count, batch_size):
+            words = torch.empty(min(batch_size, self.row_count - first_row), 1 + self.field_count,
+                                dtype=torch.int32)
+            if cast(io.BufferedReader, self.reader.stdout).readinto(words.numpy()) < words.nbytes:
+                raise subprocess.CalledProcessError(self.reader.wait(), self.reader.args)
+            words = words.to(DEVICE)
+            yield words[:, 0].view(torch.float32), words[:, 1:].long()
 
 
-def read_keys(location: str) -> tuple[torch.Tensor, torch.Tensor]:
-    """Returns the labels, and the keys as [rows, fields]."""
-    labels, keys = [], []
-    with tempfile.TemporaryDirectory() as directory, subprocess.Popen(
-            [BUILD_DIRECTORY / "dump_examples", location, directory], stdout=subprocess.PIPE,
-            pipesize=1 << 20) as process:
-        output = cast(io.BufferedReader, process.stdout)
-
-        def read_tensor(count: int, dtype: torch.dtype) -> torch.Tensor:
-            tensor = torch.empty(count, dtype=dtype)
-            output.readinto(tensor.numpy())
-            return tensor.to(DEVICE)
-
-        while header := output.read(CHUNK_HEADER.size):
-            row_count, field_count = CHUNK_HEADER.unpack(header)
-            labels.append(read_tensor(row_count, torch.float32))
-            keys.append(read_tensor(row_count * field_count, torch.int64).view(-1, field_count))
-    if process.returncode != 0:
-        raise subprocess.CalledProcessError(process.returncode, process.args)
-    return torch.cat(labels), torch.cat(keys)
-
-
-def load_examples(locations: list[str]) -> list[Examples]:
+@contextlib.contextmanager
+def open_examples(locations: list[str]) -> Iterator[list[Examples]]:
     """A key has the same index in all results."""
-    with ThreadPoolExecutor() as executor:
-        labels, keys = zip(*executor.map(read_keys, locations))
-    indexes = [torch.empty_like(part, dtype=torch.int32) for part in keys]
-    key_count = 0
-    for field in range(keys[0].shape[1]):
-        distinct_keys, inverse = torch.cat([part[:, field] for part in keys]).unique(
-            return_inverse=True)
-        for part, column in zip(indexes, inverse.split([len(part) for part in keys])):
-            part[:, field] = key_count + column
-        key_count += len(distinct_keys)
-    return [Examples(*pair, key_count) for pair in zip(labels, indexes)]
+    with tempfile.TemporaryDirectory() as directory, subprocess.Popen(
+            [BUILD_DIRECTORY / "dump_examples", directory, *locations], stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE, pipesize=1 << 20) as reader:
+        output = cast(io.BufferedReader, reader.stdout)
+        counts, *summaries = [output.readline().split() for _ in range(1 + len(locations))]
+        if not counts:
+            raise subprocess.CalledProcessError(reader.wait(), reader.args)
+        yield [Examples(reader, index, int(counts[0]), int(counts[1]), int(row_count),
+                        float(label_sum) / int(row_count))
+               for index, (row_count, label_sum) in enumerate(summaries)]

@@ -9,7 +9,7 @@ from benchmarks.quality.deep.examples import DEVICE, Examples
 
 EVALUATION_BATCH_SIZE = 8192
 # Of matrix products in training. Weights, optimizers and evaluation use float32.
-PRODUCT_DTYPE = (torch.bfloat16 if DEVICE.type == "cuda" or torch.cpu._is_amx_tile_supported()
+PRODUCT_DTYPE = (torch.bfloat16 if DEVICE.type == "cuda" or torch.cpu._is_avx512_bf16_supported()
                  else torch.float32)
 
 
@@ -62,8 +62,8 @@ class Model:
 def create_model(examples: Examples, shape: Shape, initial_stddev: float, is_rowwise: bool,
                  seed: int) -> Model:
     torch.manual_seed(seed)
-    network = Network(examples.key_indexes.shape[1], shape,
-                      examples.labels.mean().logit().item()).to(DEVICE)
+    network = Network(examples.field_count, shape,
+                      torch.tensor(examples.mean_label).logit().item()).to(DEVICE)
     embeddings = torch.randn(examples.key_count, shape.embedding_dimension, device=DEVICE)
     return Model(network, initial_stddev * embeddings,
                  torch.zeros_like(embeddings[:, :1] if is_rowwise else embeddings))
@@ -90,8 +90,8 @@ def compute_gradients(network: Network, embeddings: torch.Tensor,
 def evaluate_model(model: Model, examples: Examples) -> dict[str, float]:
     """A key that has had no gradient adds nothing."""
     embeddings = model.embeddings * (model.accumulators.sum(1, keepdim=True) > 0)
-    logits = torch.cat([model.network(embeddings[indexes])
-                        for indexes in examples.key_indexes.split(EVALUATION_BATCH_SIZE)]).double()
-    return {"log_loss": compute_loss_sum(logits, examples.labels.double()).item() / len(logits),
-            "mean_prediction": logits.sigmoid().mean().item(),
-            "mean_label": examples.labels.double().mean().item()}
+    labels, logits = (torch.cat(parts).double() for parts in zip(*(
+        (labels, model.network(embeddings[key_indexes]))
+        for labels, key_indexes in examples.read_batches(EVALUATION_BATCH_SIZE))))
+    return {"log_loss": compute_loss_sum(logits, labels).item() / len(logits),
+            "mean_prediction": logits.sigmoid().mean().item(), "mean_label": examples.mean_label}

@@ -11,7 +11,7 @@ from typing import Any
 
 from benchmarks.quality.cases import Inputs
 from benchmarks.quality.deep.cases import RESULTS_PATH, Case
-from benchmarks.quality.deep.examples import load_examples
+from benchmarks.quality.deep.examples import Examples, open_examples
 from benchmarks.quality.deep.experiments import Task, run_experiment, tune_settings
 from benchmarks.quality.deep.network import Shape
 from benchmarks.quality.deep.sequential import SequentialSettings
@@ -21,10 +21,10 @@ TUNING_FACTORS = {"dense_rate": 2.0, "embedding_rate": 2.0, "initial_stddev": 2.
                   "weight_decay": 4.0, "batch_size": 2.0}
 
 
-def train_references(training: list[str], held_out: list[str], shape: Shape, seed: int,
+def train_references(training: list[str], held_out: list[str], examples: list[Examples],
+                     shape: Shape, seed: int,
                      earlier_results: list[Any] | None) -> list[dict[str, Any]]:
     """Returns a result for each input. Tunes the settings unless earlier_results has them."""
-    examples = load_examples(training + held_out)
     model = None
     results = []
     for day in range(len(training)):
@@ -74,8 +74,10 @@ def main() -> None:
     shape = Shape(*(getattr(options, field.name) for field in dataclasses.fields(Shape)))
     earlier_results = (json.loads(RESULTS_PATH.read_text())[options.settings_of]
                        if options.settings_of else None)
-    print(json.dumps(train_references(options.data, options.validation, shape,
-                                      options.case.seed if options.case else 1, earlier_results)))
+    seed = options.case.seed if options.case else 1
+    with open_examples(options.data + options.validation) as examples:
+        print(json.dumps(train_references(options.data, options.validation, examples, shape, seed,
+                                          earlier_results)))
 
 
 if __name__ == "__main__":

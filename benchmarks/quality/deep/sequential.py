@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import torch
 
-from benchmarks.quality.deep.examples import DEVICE, Examples
+from benchmarks.quality.deep.examples import DEVICE, Batch, Examples
 from benchmarks.quality.deep.network import Model, Shape, compute_gradients, create_model
 from benchmarks.quality.deep.training import Trainer, add_rows
 
@@ -39,12 +39,12 @@ class SequentialTrainer(Trainer):
             fused=True)
         self.gradient_sums = torch.zeros_like(model.embeddings)  # Zero between steps.
 
-    def take_step(self) -> None:
+    def take_step(self, batch: Batch) -> None:
         model, settings = self.model, self.settings
         progress = (self.step_index[0] + 0.5) / self.step_count
         rate_scale = (progress / WARMUP_FRACTION).clamp(max=1) * (1 - progress)
-        labels, key_indexes = self.get_batch()
-        keys = key_indexes.flatten().long()
+        labels, key_indexes = batch
+        keys = key_indexes.flatten()
         embeddings = model.embeddings.index_select(0, keys)
         gradients = compute_gradients(model.network, embeddings, labels)
         self.dense_rate.copy_(settings.dense_rate * rate_scale)

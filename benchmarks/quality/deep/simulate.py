@@ -8,7 +8,7 @@ import json
 
 from benchmarks.quality.deep.cases import Case
 from benchmarks.quality.deep.delayed import DelayedSettings
-from benchmarks.quality.deep.examples import load_examples
+from benchmarks.quality.deep.examples import open_examples
 from benchmarks.quality.deep.experiments import Task, run_experiment
 
 
@@ -18,10 +18,11 @@ def main() -> None:
     parser.add_argument("settings", type=json.loads, help='such as {"round_count": 1024}')
     options = parser.parse_args()
     # The second day's keys count too, so that the initial weights are those of the reference.
-    examples = load_examples([location for day in (0, 1) for location in (
-        options.case.get_training_location(day), options.case.get_held_out_location(day))])
-    outcome = run_experiment(Task(examples[0], examples[1], seed=options.case.seed),
-                             DelayedSettings(**options.settings))
+    locations = [location for day in (0, 1) for location in (
+        options.case.get_training_location(day), options.case.get_held_out_location(day))]
+    with open_examples(locations) as examples:
+        outcome = run_experiment(Task(examples[0], examples[1], seed=options.case.seed),
+                                 DelayedSettings(**options.settings))
     print(json.dumps({**outcome.metrics, "settings": dataclasses.asdict(outcome.settings)}))
 
 
