@@ -99,17 +99,20 @@ struct WrittenFile {
   uint64_t row_count = 0;  // With the malformed ones, which keep their indexes.
 };
 
+// A rows_hash of 0 selects the hash of the file.
 Result<WrittenFile> write_file(const RunOptions& options, const pb::JobSpec& spec,
-                               const pb::Manifest& manifest) {
+                               const pb::Manifest& manifest, uint64_t rows_hash = 0) {
   base::FileSystem& file_system = base::get_posix_file_system();
   const std::string& directory = options.scratch_directory;
   const std::string path = directory + "/validation.spotps";
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const data::RowCounts counts,
                    data::convert_input(manifest, path, nullptr, /*keeps_bad_rows=*/true));
-  ASSIGN_OR_RETURN(const auto files, data::list_input_files(path));
-  ASSIGN_OR_RETURN(const uint64_t hash, data::hash_local_files(files, {}, options.stop_token));
-  const WrittenFile file = {hash | 1, counts.row_count + counts.bad_row_count};
+  if (rows_hash == 0) {
+    ASSIGN_OR_RETURN(const auto files, data::list_input_files(path));
+    ASSIGN_OR_RETURN(rows_hash, data::hash_local_files(files, {}, options.stop_token));
+  }
+  const WrittenFile file = {rows_hash | 1, counts.row_count + counts.bad_row_count};
   RETURN_IF_ERROR(
       file_system.rename_path(path, directory + "/" + get_file_name(spec, file.rows_hash)));
   RETURN_IF_ERROR(file_system.sync_directory(directory));
@@ -136,22 +139,49 @@ Result<pb::Manifest> make_init_model_manifest(const RunOptions& options, const p
                                      get_validation_scratch_directory(options) + "/init-model");
 }
 
+// Returns the schema of the warm-start model if it has features that the job drops.
+Result<std::optional<pb::InputSchema>> find_wider_schema(const RunOptions& options,
+                                                         const pb::JobSpec& spec,
+                                                         const pb::InputSchema& job_schema) {
+  if (!has_warm_start(spec)) return std::optional<pb::InputSchema>();
+  ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
+  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(location));
+  const pb::InputSchema& schema = metadata.input_schema();
+  const bool is_wider = schema.format() != pb::FORMAT_DETECT &&
+                        !std::ranges::includes(list_features(job_schema), list_features(schema));
+  return is_wider ? std::optional(schema) : std::nullopt;
+}
+
+// Returns the rows_hash of a copy that can be made after the submission, or else 0. Readers verify
+// the versions, so these identify the rows.
+uint64_t hash_deferred_rows(const RunOptions& options, const pb::JobSpec& spec,
+                            const pb::Manifest& manifest) {
+  constexpr uint64_t kMinRowCount = 500'000;  // Their copy takes about a second.
+  if (spec.model() != "dcn" || manifest.files().empty() || !is_seekable(manifest) ||
+      manifest.estimated_row_count() < kMinRowCount) {
+    return 0;
+  }
+  uint64_t hash = hash_locations(options, spec);
+  for (const pb::InputFile& file : manifest.files()) {
+    if (!object_store::is_url(file.location()) || file.version().empty()) return 0;
+    hash = base::hash_bytes(fmt::format("{} {} {}", identify_location(file.location()),
+                                        file.byte_count(), file.version()),
+                            hash);
+  }
+  return hash | 1;
+}
+
 // Returns the value of init_model_rows_hash. It is also 0 if --validation lacks a dropped feature.
 Result<uint64_t> write_init_model_file(const RunOptions& options, const pb::JobSpec& spec,
                                        const pb::InputSchema& job_schema, uint64_t row_count,
                                        bool has_changed_files) {
-  ASSIGN_OR_RETURN(const std::string location, locate_planned_init_model(options, spec));
-  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(location));
-  const pb::InputSchema& schema = metadata.input_schema();
-  if (schema.format() == pb::FORMAT_DETECT ||
-      std::ranges::includes(list_features(job_schema), list_features(schema))) {
-    return uint64_t{0};
-  }
+  ASSIGN_OR_RETURN(const auto schema, find_wider_schema(options, spec, job_schema));
+  if (!schema) return uint64_t{0};
   if (has_changed_files) {
     return Status(ErrorCode::kFailedPrecondition,
                   "--validation has changed, and its copy lacks the features that this job drops");
   }
-  const auto manifest = make_init_model_manifest(options, spec, schema, options.validation_paths);
+  const auto manifest = make_init_model_manifest(options, spec, *schema, options.validation_paths);
   const auto file = manifest.ok() ? write_file(options, spec, *manifest) : manifest.status();
   if (file.status().code() == ErrorCode::kInvalidArgument) {
     spdlog::warn("--init-model is scored without the features that this job drops: {}",
@@ -199,7 +229,13 @@ Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::Model
   RETURN_IF_ERROR(
       name_option("--validation", models::get_model(model.kind()).check_input(model, *manifest)));
   if (manifest->has_synthetic()) return copy;
-  const Result<WrittenFile> file = write_file(options, spec, *manifest);
+  copy.set_directory(get_copy_directory(options));
+  copy.set_rows_hash(hash_deferred_rows(options, spec, *manifest));
+  if (copy.rows_hash() != 0) {
+    const auto schema = find_wider_schema(options, spec, manifest->schema());
+    if (schema.ok() && !*schema) return copy;
+  }
+  const Result<WrittenFile> file = write_file(options, spec, *manifest, copy.rows_hash());
   RETURN_IF_ERROR(name_option("--validation", file.status()));
   copy.set_rows_hash(file->rows_hash);
   if (has_warm_start(spec)) {
@@ -211,7 +247,6 @@ Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::Model
       return make_comparison_error(hash.status());
     }
   }
-  copy.set_directory(get_copy_directory(options));
   return copy;
 }
 
@@ -237,8 +272,9 @@ Status copy_file(const RunOptions& options, const pb::InputFile& file,
 Status upload_copy(const RunOptions& options, const pb::JobSpec& spec,
                    const pb::ValidationCopy& copy) {
   for (const std::string& name : list_file_names(spec, copy)) {
-    ASSIGN_OR_RETURN(const auto files,
-                     data::list_input_files(options.scratch_directory + "/" + name));
+    const std::string path = options.scratch_directory + "/" + name;
+    if (std::error_code error; !std::filesystem::exists(path, error)) continue;  // It is deferred.
+    ASSIGN_OR_RETURN(const auto files, data::list_input_files(path));
     RETURN_IF_ERROR(copy_file(options, files.front(), copy.directory(), name));
   }
   return {};
@@ -329,6 +365,18 @@ Status pin_validation_rows(const RunOptions& options, const pb::Workload& worklo
   if (!options.output_url.empty()) RETURN_IF_ERROR(upload_copy(options, spec, *copy));
   *spec.mutable_submission()->mutable_validation() = *copy;
   return {};
+}
+
+Status complete_validation_copy(const RunOptions& options, const pb::JobSpec& spec) {
+  const pb::ValidationCopy& copy = spec.submission().validation();
+  ASSIGN_OR_RETURN(const bool is_complete, has_all_files(options, spec));
+  if (is_complete || spec.model() != "dcn") return {};
+  ASSIGN_OR_RETURN(const pb::Manifest manifest, make_validation_manifest(options, spec));
+  if (hash_deferred_rows(options, spec, manifest) != copy.rows_hash()) {
+    return make_error(ErrorCode::kNotFound, "it is missing, and --validation cannot replace it");
+  }
+  RETURN_IF_ERROR(write_file(options, spec, manifest, copy.rows_hash()).status());
+  return options.output_url.empty() ? Status() : upload_copy(options, spec, copy);
 }
 
 Result<pb::Manifest> open_validation_copy(const RunOptions& options, const pb::JobSpec& spec) {

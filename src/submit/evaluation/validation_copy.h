@@ -5,7 +5,8 @@
 #include "models/workload.pb.h"
 #include "submit/run_options.h"
 
-// A model is judged on a copy of --validation that is made before its job is submitted.
+// A model is judged on a copy of --validation that is made before its job is submitted, or directly
+// afterwards if it is large, and its files have versions that show a change.
 // The copy is in options.scratch_directory, and also in the bucket if --output is one. That of
 // a custom job is only in one of these, and its workload refers to it.
 namespace spotps::submit {
@@ -18,7 +19,10 @@ namespace spotps::submit {
 Status pin_validation_rows(const RunOptions& options, const pb::Workload& workload,
                            pb::JobSpec& spec);
 
-// Requires that spec has a copy.
+// Makes the copy if pin_validation_rows has deferred that.
+Status complete_validation_copy(const RunOptions& options, const pb::JobSpec& spec);
+
+// Requires that spec has a complete copy.
 Result<pb::Manifest> open_validation_copy(const RunOptions& options, const pb::JobSpec& spec);
 
 // Returns the files that other machines can probably read: --validation itself if it is remote and

@@ -104,6 +104,12 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
 }
 
 Result<ValidationInput> open_input(const RunOptions& options, const pb::JobSpec& spec) {
+  if (const Status status = complete_validation_copy(options, spec); !status.ok()) {
+    // The training may take long, and only its end would show the error.
+    if (!options.stop_token.stop_requested())
+      spdlog::warn("cannot copy --validation yet: {}", status.message());
+    return name_option("the copy of --validation", status);
+  }
   Result<pb::Manifest> manifest = open_validation_copy(options, spec);
   RETURN_IF_ERROR(name_option("the copy of --validation", manifest.status()));
   ValidationInput input = {.manifest = *std::move(manifest)};

@@ -109,7 +109,12 @@ Result<std::optional<pb::JobSpec>> open_snapshot(const JobCommand& command,
   }
   RETURN_IF_ERROR(name_option("snapshot " + location, spec.status()));
   spdlog::info("verifying snapshot {}", location);
-  if (const Status error = verify_snapshot_rows(*spec, store.get_retry_policy()); !error.ok()) {
+  // The load verifies every block, and a pause then names --restore. That option also cancels a
+  // job, so only it is worth passing a large snapshot through this machine.
+  constexpr uint64_t kSampledBlockCount = 256;
+  const uint64_t max_block_count = command.run.restores_snapshot ? UINT64_MAX : kSampledBlockCount;
+  if (const Status error = verify_snapshot_rows(*spec, max_block_count, store.get_retry_policy());
+      !error.ok()) {
     return skip_if_corrupt(error);
   }
   return std::optional(*std::move(spec));
@@ -123,6 +128,7 @@ Result<std::optional<pb::JobSpec>> plan_restore(const JobCommand& command,
   for (const SnapshotEntry& entry : entries) {
     ASSIGN_OR_RETURN(auto spec, open_snapshot(command, entry, replaced_spec));
     if (!spec) continue;
+    RETURN_IF_ERROR(SnapshotStore(command.run).mark_restored(entry.name));
     assign_new_job_id(replaced_spec, *spec);
     plan_shards(command.job, *spec);
     spdlog::info("job {} restores snapshot {}, with {} of {} units", spec->job_id(),

@@ -137,11 +137,17 @@ Result<pb::JobSpec> read_snapshot_job(const std::string& location,
   return spec;
 }
 
-Status verify_snapshot_rows(const pb::JobSpec& spec, const object_store::RetryPolicy& retry) {
+Status verify_snapshot_rows(const pb::JobSpec& spec, uint64_t max_block_count,
+                            const object_store::RetryPolicy& retry) {
   ASSIGN_OR_RETURN(const models::LoadUnits units,
                    models::LoadUnits::open_for_load(models::get_load_location(spec), spec, retry));
-  return base::run_parallel_tasks(units.get_unit_count(), kVerificationThreadCount,
-                                  [&](uint64_t index) {
+  if (units.get_unit_count() > max_block_count) {
+    ASSIGN_OR_RETURN(const auto directory,
+                     object_store::open_directory(spec.restore().location(), retry));
+    RETURN_IF_ERROR(check_parts_exist(*directory, units.get_metadata()));
+  }
+  return base::run_parallel_tasks(std::min<uint64_t>(units.get_unit_count(), max_block_count),
+                                  kVerificationThreadCount, [&](uint64_t index) {
                                     if (retry.stop_token.stop_requested())
                                       return Status(ErrorCode::kAborted, "interrupted");
                                     return units.read_unit(index).status();

@@ -28,7 +28,9 @@ Status write_snapshot_files(object_store::Directory& directory, const SnapshotCo
 Result<pb::JobSpec> read_snapshot_job(const std::string& location,
                                       const object_store::RetryPolicy& retry);
 
-// Reads every part, in parallel and in bounded memory. spec is the result of read_snapshot_job.
-Status verify_snapshot_rows(const pb::JobSpec& spec, const object_store::RetryPolicy& retry);
+// Checks the size of every part, and the checksums of up to max_block_count random blocks, in
+// bounded memory. spec is the result of read_snapshot_job.
+Status verify_snapshot_rows(const pb::JobSpec& spec, uint64_t max_block_count,
+                            const object_store::RetryPolicy& retry);
 
 }  // namespace spotps::submit

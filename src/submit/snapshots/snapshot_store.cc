@@ -19,6 +19,8 @@
 namespace spotps::submit {
 namespace {
 
+constexpr const char* kRestoreMarkerName = "restored";
+
 // The nonce separates the snapshots of two submitters of one job.
 std::string format_name(uint64_t sequence_number, uint64_t job_id, uint32_t nonce) {
   return fmt::format("{:08}-job{}-{:08x}", sequence_number, job_id, nonce);
@@ -66,9 +68,12 @@ Result<std::vector<std::string>> SnapshotStore::list_local_paths() const {
   ASSIGN_OR_RETURN(const auto names, base::get_posix_file_system().list_directory(location_));
   for (const std::string& name : names) {
     if (!parse_name(name)) continue;
-    const std::string path = object_store::join_location(name, models::kManifestName);
-    ASSIGN_OR_RETURN(const bool is_complete, check_path_exists(locate_snapshot(path)));
-    paths.push_back(is_complete ? path : name);
+    paths.push_back(name);
+    for (const char* file_name : {models::kManifestName, kRestoreMarkerName}) {
+      const std::string path = object_store::join_location(name, file_name);
+      ASSIGN_OR_RETURN(const bool exists, check_path_exists(locate_snapshot(path)));
+      if (exists) paths.push_back(path);
+    }
   }
   return paths;
 }
@@ -85,16 +90,25 @@ Result<std::vector<std::string>> SnapshotStore::list_remote_paths() const {
 
 Result<std::vector<SnapshotEntry>> SnapshotStore::list_snapshots() const {
   ASSIGN_OR_RETURN(const auto paths, is_local_ ? list_local_paths() : list_remote_paths());
-  std::map<std::string, bool, std::greater<>> completeness_by_name;
+  std::map<std::string, SnapshotEntry, std::greater<>> entries_by_name;
   for (const std::string& path : paths) {
     const std::string name = path.substr(0, path.find('/'));
-    completeness_by_name[name] |= path == object_store::join_location(name, models::kManifestName);
+    const std::optional<SnapshotEntry> new_entry = parse_name(name);
+    if (!new_entry) continue;
+    SnapshotEntry& entry = entries_by_name.try_emplace(name, *new_entry).first->second;
+    entry.is_complete |= path == object_store::join_location(name, models::kManifestName);
+    entry.is_restored |= path == object_store::join_location(name, kRestoreMarkerName);
   }
   std::vector<SnapshotEntry> entries;
-  for (const auto& [name, is_complete] : completeness_by_name) {
-    if (const auto entry = parse_name(name)) entries.emplace_back(*entry).is_complete = is_complete;
-  }
+  entries.reserve(entries_by_name.size());
+  for (auto& [name, entry] : entries_by_name) entries.push_back(std::move(entry));
   return entries;
+}
+
+Status SnapshotStore::mark_restored(const std::string& name) const {
+  ASSIGN_OR_RETURN(const auto directory,
+                   object_store::open_directory(locate_snapshot(name), retry_));
+  return directory->write_file(kRestoreMarkerName, "");
 }
 
 Result<std::string> SnapshotStore::create_snapshot(uint64_t sequence_number,

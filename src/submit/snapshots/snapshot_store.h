@@ -22,6 +22,7 @@ struct SnapshotEntry {
   uint64_t sequence_number = 0;  // Above those of all entries that existed at its creation.
   uint64_t job_id = 0;
   bool is_complete = false;  // It has model.json.
+  bool is_restored = false;  // See mark_restored.
 };
 
 // Returns whether the job of spec has written entry, or has replaced the job that did.
@@ -41,6 +42,9 @@ class SnapshotStore {
 
   // Returns the name of a new, empty directory.
   Result<std::string> create_snapshot(uint64_t sequence_number, uint64_t job_id) const;
+
+  // Tells the snapshot's own job, which may still run on another cluster, not to replace it.
+  Status mark_restored(const std::string& name) const;
 
   // Removes model.json first, so that an interruption leaves an incomplete snapshot.
   Status remove_snapshot(const std::string& name) const;

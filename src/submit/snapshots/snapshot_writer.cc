@@ -134,6 +134,8 @@ class SnapshotWriter {
       if (!is_snapshot_of_job(entry, spec_) || (entry.is_complete && ++kept_count <= kKeptCount)) {
         continue;
       }
+      // The job that has restored it may still be loading it, and removes it later.
+      if (entry.is_restored && entry.job_id == spec_.job_id()) continue;
       RETURN_IF_ERROR(store_.remove_snapshot(entry.name));
     }
     return sequence_number;

@@ -5,8 +5,9 @@ import signal
 
 import pytest
 
-from harness import run_spotps
+from harness import run_spotps, wait_until
 from standing_cluster import StandingCluster
+from storage_server import StorageServer, make_environment
 
 VALIDATION = "synthetic:rows=140000,held_out"
 NETWORK = ["--model=dcn", "--embedding-dimension=4", "--hidden-units=16", "--cross-layers=0",
@@ -56,3 +57,30 @@ def test_submitter_validates_if_no_worker_is_left(start_spotps, tmp_path):
     report = json.loads((tmp_path / "model/report.json").read_text())
     assert report["validation_log_loss"] == pytest.approx(
         evaluate_model(tmp_path / "model/model", VALIDATION)["log_loss"], rel=1e-6)
+
+
+def test_large_remote_rows_are_copied_after_the_submission(start_spotps, tmp_path, monkeypatch):
+    """On the second night the file is replaced after its copy, so the submitter takes over."""
+    for name, row_count in [("train", 20_000), ("validation", 520_000)]:
+        (tmp_path / f"{name}.csv").write_text("label,site\n" + "".join(
+            f"{int(row % 7 < 2 + row % 2)},s{row % 7}\n" for row in range(row_count)))
+    with StorageServer() as storage:
+        for name, value in make_environment(storage.url, XDG_STATE_HOME=str(tmp_path)).items():
+            monkeypatch.setenv(name, value)
+        storage.put_object("/bucket/validation.csv", (tmp_path / "validation.csv").read_bytes())
+        cluster = StandingCluster(start_spotps, tmp_path)
+        for night, is_replaced in [("first", False), ("second", True)]:
+            submitter = cluster.start_command(
+                "submit", *NETWORK, "--data", tmp_path / "train.csv", "--output",
+                f"s3://bucket/{night}", "--validation=s3://bucket/validation.csv")
+            wait_until(lambda: any(f"/{night}/converted-input/validation-" in path
+                                   for path in list(storage.objects)), "the copy")
+            if is_replaced:
+                storage.put_object("/bucket/validation.csv", b"label,site\n1,s0\n")
+            cluster.start_command("worker")
+            submitter.wait_for_success()
+            assert ("this machine validates the model" in submitter.read_log()) == is_replaced
+            report = json.loads(storage.objects[f"/bucket/{night}/report.json"][0])
+            figures = evaluate_model(f"s3://bucket/{night}/model", tmp_path / "validation.csv")
+            assert report["validation_example_count"] == 520_000
+            assert report["validation_log_loss"] == pytest.approx(figures["log_loss"], rel=1e-6)

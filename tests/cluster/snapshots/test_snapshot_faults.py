@@ -112,9 +112,6 @@ def restore_beside_paused_cluster(start_spotps, directory, arguments):
     return old_cluster, old_submitter, new_cluster, new_submitter
 
 
-# The load can end before the submitter is paused.
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/old-submitter-removes-snapshot-in-use.md")
 def test_old_cluster_returns_during_the_load_of_its_snapshot(start_spotps, storage, tmp_path):
     old_cluster, old_submitter, new_cluster, new_submitter = \
         restore_beside_paused_cluster(start_spotps, tmp_path, make_bucket_job(tmp_path))
