@@ -1,4 +1,7 @@
-# The worker programs of pull_push and large_table.
+# The worker programs of pull_push, large_table and fleet/huge_table.py.
+add_executable(huge_table_worker huge_table_worker.cc)
+target_link_libraries(huge_table_worker PRIVATE spotps_models)
+
 add_executable(large_table_client large_table_client.cc pull_push_loop.cc)
 target_link_libraries(large_table_client PRIVATE spotps_models)
 
