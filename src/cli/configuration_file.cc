@@ -97,6 +97,11 @@ auto find_argument(const std::vector<std::string>& arguments, const std::string&
   });
 }
 
+bool ignores_defaults(const CLI::Option& option, const std::vector<std::string>& arguments) {
+  return option.get_group() == kFleetGroup &&
+         find_argument(arguments, "--output") == arguments.end();
+}
+
 // Returns the empty string if there is none.
 std::string find_configuration_path(const std::vector<std::string>& arguments) {
   const auto argument = find_argument(arguments, kConfigOption);
@@ -117,7 +122,7 @@ Result<std::vector<Entry>> select_entries(const CLI::App& app,
   std::vector<Entry> selected_entries;
   for (const Entry& entry : entries) {
     const CLI::Option* option = commands.front()->get_option_no_throw(entry.option);
-    if (option == nullptr ||
+    if (option == nullptr || ignores_defaults(*option, arguments) ||
         !base::get_environment_value({option->get_envname().c_str()}).empty() ||
         find_argument(arguments, entry.option) != arguments.end()) {
       continue;
@@ -186,6 +191,9 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
     refuse_empty_values(*command);
     if (!arguments.empty() && arguments.front() == command->get_name()) {
       separate_empty_values(*command, arguments);
+      for (CLI::Option* option : command->get_options()) {
+        if (ignores_defaults(*option, arguments)) option->envname("");
+      }
     } else {
       ignore_variables(*command);
     }

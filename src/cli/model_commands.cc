@@ -7,6 +7,7 @@
 #include "base/file_system.h"
 #include "base/random.h"
 #include "cli/command.h"
+#include "cli/fleet_prediction.h"
 #include "cli/input_options.h"
 #include "cli/text_output.h"
 #include "data/pipe_spool.h"
@@ -75,10 +76,8 @@ Status score_files(const ScoringOptions& options, ScoreFunction score_rows) {
   data::InputOptions input = options.input;
   input.uses_field_indexes = scorer.uses_fields();
   if (input.label_type == pb::LABEL_IGNORED) {
-    input.schema.set_has_real_labels(kind.has_real_labels());
-    for (const uint64_t index : {0, 1}) {
-      if (!scorer.has_key(index)) input.schema.add_unknown_label_indexes(index);
-    }
+    RETURN_IF_ERROR(models::describe_ignored_labels(
+        metadata, [&](uint64_t key) { return scorer.has_key(key); }, input.schema));
   } else {
     input.label_type = kind.get_label_type();
     RETURN_IF_ERROR(check_evaluation_rate(metadata.input_schema(), input.schema));
@@ -149,7 +148,12 @@ void add_predict_command(CLI::App& app) {
   add_input_options(command, options->input)->required();
   add_unlabeled_option(command, options->input.schema);
   add_kept_columns_option(command, options->input, "Print these columns before each prediction");
-  set_command_action(command, [options] { return score_input(*options, print_predictions); });
+  const auto fleet = std::make_shared<FleetPredictionOptions>();
+  add_fleet_prediction_options(command, *fleet);
+  set_command_action(command, [options, fleet] {
+    return fleet->has_output() ? predict_on_fleet(options->model_directory, options->input, *fleet)
+                               : score_input(*options, print_predictions);
+  });
 }
 
 void add_evaluate_command(CLI::App& app) {

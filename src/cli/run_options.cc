@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include "object_store/retry_policy.h"
+#include "submit/publication/job_output.h"
 #include "submit/training/init_model.h"
 
 namespace spotps::cli {
@@ -30,6 +32,35 @@ CLI::Option* add_job_id_option(CLI::App& command, uint64_t& job_id,
       ->type_name("ID");
 }
 
+void add_submission_options(CLI::App& command, SubmissionOptions& options) {
+  add_connection_options(command, options.connection);
+  command
+      .add_option("--outage-timeout-seconds", options.outage_timeout_seconds,
+                  "Give up after this long without a coordinator or a store; the job is kept")
+      ->capture_default_str()
+      ->check(make_number_validator(0.1));
+  command.add_flag(
+      "--queue", options.waits_in_queue,
+      "If the cluster has another job, wait in order of arrival instead of exiting with 6");
+}
+
+Result<submit::RunOptions> apply_submission_options(const SubmissionOptions& options,
+                                                    submit::RunOptions run) {
+  run.cluster = get_cluster_access(options.connection);
+  run.outage_timeout = base::from_seconds(options.outage_timeout_seconds);
+  object_store::set_outage_timeout(
+      std::chrono::duration_cast<std::chrono::milliseconds>(run.outage_timeout));
+  RETURN_IF_ERROR(submit::resolve_output(run));
+  return run;
+}
+
+CLI::Option* add_work_directory_option(CLI::App& command, submit::RunOptions& options) {
+  return command
+      .add_option("--work-directory", options.work_directory,
+                  "Local files of a job with an s3:// --output (default: in ~/.local/state/spotps)")
+      ->type_name("DIRECTORY");
+}
+
 void add_run_options(CLI::App& command, submit::RunOptions& options) {
   constexpr const char* kGroup = "Results";
   command
@@ -38,11 +69,7 @@ void add_run_options(CLI::App& command, submit::RunOptions& options) {
       ->type_name("LOCATION")
       ->required()
       ->group(kGroup);
-  command
-      .add_option("--work-directory", options.work_directory,
-                  "Local files of a job with an s3:// --output (default: in ~/.local/state/spotps)")
-      ->type_name("DIRECTORY")
-      ->group(kGroup);
+  add_work_directory_option(command, options)->group(kGroup);
   add_job_id_option(command, options.job_id,
                     "Finish this job on its recorded input, with another --output or other paths")
       ->group(kGroup);

@@ -11,6 +11,23 @@ namespace spotps::cli {
 // outlive command. The caller sets options.cluster and options.stop_token.
 void add_run_options(CLI::App& command, submit::RunOptions& options);
 
+inline constexpr base::Duration kOutputLockTimeout = std::chrono::milliseconds(500);
+
+// Of the commands that run a job on an existing cluster.
+struct SubmissionOptions {
+  ConnectionOptions connection;
+  bool waits_in_queue = false;
+  double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
+};
+
+void add_submission_options(CLI::App& command, SubmissionOptions& options);
+
+// Returns run with its cluster, timeout and resolved output, and sets the stores' timeout.
+Result<submit::RunOptions> apply_submission_options(const SubmissionOptions& options,
+                                                    submit::RunOptions run);
+
+CLI::Option* add_work_directory_option(CLI::App& command, submit::RunOptions& options);
+
 // Accepts a number from min_value to 1e9. Unlike CLI::Range, it refuses NaN.
 CLI::Validator make_number_validator(double min_value);
 

@@ -3,11 +3,9 @@
 #include "base/directory_lock.h"
 #include "base/file_system.h"
 #include "cli/command.h"
-#include "cli/connection_options.h"
 #include "cli/heap_retention.h"
 #include "cli/job_options.h"
 #include "cli/run_options.h"
-#include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "rpc/timing.h"
 #include "submit/job_errors.h"
@@ -23,14 +21,10 @@
 namespace spotps::cli {
 namespace {
 
-constexpr base::Duration kLockTimeout = std::chrono::milliseconds(500);
-
 struct SubmitOptions {
-  ConnectionOptions connection;
+  SubmissionOptions submission;
   submit::JobOptions job;
   submit::RunOptions run;
-  bool waits_in_queue = false;
-  double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
 };
 
 Result<pb::JobSpec> resume_spec(const submit::JobCommand& command, const pb::JobReply& job) {
@@ -74,25 +68,21 @@ Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
 }
 
 Status submit_job(const SubmitOptions& options) {
-  submit::RunOptions run = options.run;
-  run.cluster = get_cluster_access(options.connection);
-  run.outage_timeout = base::from_seconds(options.outage_timeout_seconds);
-  object_store::set_outage_timeout(
-      std::chrono::duration_cast<std::chrono::milliseconds>(run.outage_timeout));
-  RETURN_IF_ERROR(submit::resolve_output(run));
+  ASSIGN_OR_RETURN(submit::RunOptions run,
+                   apply_submission_options(options.submission, options.run));
   // The blocked thread cannot return. The job is kept, as after a kill.
   run.on_hung_output = [](const Status& error) { std::_Exit(report_error("submit", error)); };
   std::optional<submit::MountWatchdog> watchdog(std::in_place, run);
   RETURN_IF_ERROR(base::get_posix_file_system().create_directories(run.output_directory));
   ASSIGN_OR_RETURN(const base::DirectoryLock lock,
-                   base::DirectoryLock::acquire(run.output_directory, kLockTimeout));
+                   base::DirectoryLock::acquire(run.output_directory, kOutputLockTimeout));
   ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run));
   ASSIGN_OR_RETURN(run.command_identity, submit::identify_command(options.job, run, ""));
   if (has_model) return submit::confirm_published_model(run).status();
   run.scratch_directory = run.output_directory + "/converted-input";
   bool has_ended = false;
   std::optional<submit::QueueTicket> ticket;
-  if (options.waits_in_queue && run.job_id == 0) ticket.emplace(run);
+  if (options.submission.waits_in_queue && run.job_id == 0) ticket.emplace(run);
   run.on_status = [&](const pb::JobStatus& status) {
     watchdog.reset();  // The training needs no output, and the export has its own watchdog.
     has_ended = !protocol::is_unfinished(status.phase());
@@ -125,17 +115,9 @@ void add_submit_command(CLI::App& app) {
   const auto options = std::make_shared<SubmitOptions>();
   CLI::App& command = *app.add_subcommand(
       "submit", "Run a job on an existing cluster and export its model; repeat it to reattach");
-  add_connection_options(command, options->connection);
+  add_submission_options(command, options->submission);
   add_job_options(command, options->job);
   add_run_options(command, options->run);
-  command
-      .add_option("--outage-timeout-seconds", options->outage_timeout_seconds,
-                  "Give up after this long without a coordinator or a store; the job is kept")
-      ->capture_default_str()
-      ->check(make_number_validator(0.1));
-  command.add_flag(
-      "--queue", options->waits_in_queue,
-      "If the cluster has another job, wait in order of arrival instead of exiting with 6");
   set_command_action(command, [options] {
     retain_whole_heap();
     return submit_job(*options);

@@ -8,6 +8,7 @@
 
 #include "base/background_threads.h"
 #include "models/model.h"
+#include "models/scoring/prediction_parts.h"
 
 namespace spotps::models {
 namespace {
@@ -42,7 +43,9 @@ class AttemptThreads {
   // Runs attempts on the calling thread. The destructor waits for the others.
   Status run_attempts() {
     ASSIGN_OR_RETURN(const std::unique_ptr<UnitTrainer> trainer,
-                     get_model(workload_.model().kind()).make_trainer(spec_, workload_));
+                     workload_.has_scoring()
+                         ? make_prediction_writer(worker_.get_job(), workload_)
+                         : get_model(workload_.model().kind()).make_trainer(spec_, workload_));
     bool is_first_wait = true;
     while (std::optional<Unit> unit = wait_for_unit(std::exchange(is_first_wait, false))) {
       // The rows in flight are limited, so idle cores can only shorten an attempt.

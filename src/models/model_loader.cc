@@ -77,6 +77,7 @@ void adjust_initial_row(const pb::JobSpec& spec, TableId table, const protocol::
 Result<TableId> find_continued_table(const pb::JobSpec& spec, const pb::TableSpec& previous_table) {
   for (int index = 0; index < spec.tables_size(); ++index) {
     if (spec.tables(index).name() != previous_table.name()) continue;
+    if (spec.model() == kScoringModelName) return index;
     RETURN_IF_ERROR(protocol::check_warm_start_compatible(previous_table, spec.tables(index)));
     return index;
   }

@@ -2,6 +2,7 @@
 
 #include "input/input_pipeline.h"
 #include "models/model.h"
+#include "models/scoring/run_scorer.h"
 #include "models/workload.h"
 
 namespace spotps::models {
@@ -87,6 +88,7 @@ class WorkerInput {
                                       .thread_count = std::max(worker_options.core_count, 1U),
                                       .memory_byte_count = worker_options.input_memory_bytes};
     options.make_builder = [this]() -> std::unique_ptr<input::RunBuilder> {
+      if (workload_.has_scoring()) return make_scoring_run_builder(workload_.model());
       pb::JobSpec spec;
       SPOTPS_CHECK(spec.ParseFromString(runtime_->get_layout().info.serialized_spec));
       return get_model(workload_.model().kind()).make_run_builder(spec, workload_);

@@ -16,6 +16,9 @@ constexpr uint64_t kInterceptKey = std::numeric_limits<uint64_t>::max();
 constexpr uint32_t kModelTable = 0;
 constexpr uint32_t kDenseTable = 1;
 
+// The JobSpec.model of a job of `predict`. Its tables have a stored model's values, without state.
+constexpr const char* kScoringModelName = "predict";
+
 constexpr uint32_t kMaxFactorCount = 256;
 
 // Parses JobSpec.workload. An empty one is a custom job's. A very large one is read from storage.

@@ -124,13 +124,17 @@ class JobRunner {
       }
       if (published_job_id) return confirm_published_model(options_).status();
     }
-    job_id_ = requested_spec.job_id();
-    requested_spec.mutable_submission()->set_output_hash(hash_output_location(options_));
-    ASSIGN_OR_RETURN(const pb::JobSpec spec, protocol::is_unfinished(latest_job.phase())
-                                                 ? resume_job(latest_job, requested_spec)
-                                                 : submit_job(requested_spec));
+    ASSIGN_OR_RETURN(const pb::JobSpec spec, start_job(latest_job, std::move(requested_spec)));
     Status status = train_and_export(spec);
     if (status.code() == kJobCancelled || status.code() == kModelRejected) clean_up_ended_job(spec);
+    return status;
+  }
+
+  Status run_until_sealed(const pb::JobSpec& requested_spec) {
+    ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
+    ASSIGN_OR_RETURN(const pb::JobSpec spec, start_job(latest_job, requested_spec));
+    Status status = wait_until_sealed(spec, ValidationPrefetch(options_, spec, workload_));
+    if (status.code() == kJobCancelled) remove_job_files(spec);
     return status;
   }
 
@@ -171,6 +175,13 @@ class JobRunner {
   }
 
  private:
+  Result<pb::JobSpec> start_job(const pb::JobReply& latest_job, pb::JobSpec spec) {
+    job_id_ = spec.job_id();
+    spec.mutable_submission()->set_output_hash(hash_output_location(options_));
+    return protocol::is_unfinished(latest_job.phase()) ? resume_job(latest_job, std::move(spec))
+                                                       : submit_job(std::move(spec));
+  }
+
   // The job that replaces this one needs its files.
   void clean_up_ended_job(const pb::JobSpec& spec) {
     const Result<pb::JobReply> job = client_.fetch_job(0, kOptionalRequestTimeout);
@@ -462,6 +473,12 @@ Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
   if (status.ok()) return status;
   if (!runner.is_published_by_other_command(status)) return runner.explain_refusal(status);
   return confirm_model_of_job(options, spec.job_id());
+}
+
+Status run_job_until_sealed(const RunOptions& options, client::OperatorClient& client,
+                            const pb::JobSpec& spec) {
+  JobRunner runner(options, client);
+  return runner.explain_refusal(runner.run_until_sealed(spec));
 }
 
 Result<uint64_t> confirm_published_model(const RunOptions& options) {

@@ -15,6 +15,10 @@ Result<pb::JobReply> fetch_latest_job(const RunOptions& options);
 // the same call resumes the job. job_errors.h has the codes of the job's own outcomes.
 Status run_job(const RunOptions& options, const pb::JobSpec& spec);
 
+// As run_job for a job that publishes no model, but returns once its units are committed.
+Status run_job_until_sealed(const RunOptions& options, client::OperatorClient& client,
+                            const pb::JobSpec& spec);
+
 // For an output that already has a model: returns its job ID if it is complete, and the same
 // command has published it from the same input. If options name a cluster that still has the
 // model's job, or a duplicate of it, that job is ended.

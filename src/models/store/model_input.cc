@@ -1,5 +1,7 @@
 #include "models/store/model_input.h"
 
+#include "models/model.h"
+
 namespace spotps::models {
 
 pb::InputSchema get_model_schema(const pb::Workload& workload) {
@@ -10,6 +12,19 @@ pb::InputSchema get_model_schema(const pb::Workload& workload) {
     *schema.mutable_min_label_index_count() = manifest.min_label_index_count();
   }
   return schema;
+}
+
+Status describe_ignored_labels(const pb::ModelMetadata& metadata,
+                               absl::FunctionRef<Result<bool>(uint64_t)> has_key,
+                               pb::InputSchema& schema) {
+  schema.set_has_real_labels(get_model(metadata.model_settings().kind()).has_real_labels());
+  const pb::InputFormat format = metadata.input_schema().format();
+  if (format == pb::FORMAT_CSV || format == pb::FORMAT_CRITEO) return {};
+  for (const uint64_t index : {0, 1}) {
+    ASSIGN_OR_RETURN(const bool is_known, has_key(index));
+    if (!is_known) schema.add_unknown_label_indexes(index);
+  }
+  return {};
 }
 
 Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema,

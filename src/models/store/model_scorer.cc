@@ -24,6 +24,25 @@ std::vector<float> read_dense_rows(const StoredModel& model) {
   return values;
 }
 
+void append_prediction_lines(const pb::InputSchema& schema, size_t label_count,
+                             const data::ExampleBatch& batch, std::span<const float> predictions,
+                             std::string& text) {
+  std::array<char, 32> digits{};
+  for (size_t row = 0; row < batch.get_row_count(); ++row) {
+    if (!batch.kept_texts.empty()) text.append(batch.kept_texts[row]).push_back('\t');
+    for (const float prediction : predictions.subspan(row * label_count, label_count)) {
+      text.append(digits.data(), std::to_chars(digits.begin(), digits.end(), prediction).ptr);
+      text += '\t';
+    }
+    text.back() = '\n';
+  }
+  for (uint32_t index = 0; index < batch.bad_row_count; ++index) {
+    text.append(schema.kept_columns_size(), '\t');
+    for (size_t label = 1; label < label_count; ++label) text += "nan\t";
+    text += "nan\n";
+  }
+}
+
 ModelScorer::ModelScorer(const StoredModel& model)
     : settings_(model.get_metadata().model_settings()),
       value_ranges_(settings_.value_ranges()),
@@ -46,15 +65,7 @@ Status ModelScorer::write_predictions(const pb::Manifest& manifest, TextSink sin
   const auto append_lines = [&](const data::ExampleBatch& batch, std::string& text) {
     std::vector<float> predictions;
     predict_batch(batch, predictions);
-    std::array<char, 32> digits{};
-    for (size_t row = 0; row < predictions.size(); ++row) {
-      if (!batch.kept_texts.empty()) text.append(batch.kept_texts[row]).push_back('\t');
-      text.append(digits.data(), std::to_chars(digits.begin(), digits.end(), predictions[row]).ptr);
-      text += '\n';
-    }
-    for (uint32_t index = 0; index < batch.bad_row_count; ++index) {
-      text.append(manifest.schema().kept_columns_size(), '\t').append("nan\n");
-    }
+    append_prediction_lines(manifest.schema(), 1, batch, predictions, text);
   };
   return data::scan_rows<std::string>(
              manifest, append_lines, [&](std::string& text) { return sink(text); },

@@ -17,6 +17,11 @@ Status check_predictive(const pb::ModelMetadata& metadata);
 // Returns the values of kDenseTable in key order, if the model has it. Requires check_predictive.
 std::vector<float> read_dense_rows(const StoredModel& model);
 
+// Appends the lines that `predict` prints for batch. predictions has label_count for each row.
+void append_prediction_lines(const pb::InputSchema& schema, size_t label_count,
+                             const data::ExampleBatch& batch, std::span<const float> predictions,
+                             std::string& text);
+
 // Scores rows with a stored model. Thread-safe.
 class ModelScorer {
  public:

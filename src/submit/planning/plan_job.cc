@@ -32,24 +32,6 @@ uint32_t choose_shard_count(uint32_t server_count) {
   return std::min(shards_per_server, protocol::kMaxShardCount / server_count) * server_count;
 }
 
-pb::JobSpec make_base_spec(const JobOptions& options) {
-  pb::JobSpec spec;
-  spec.set_job_id(generate_job_id());
-  spec.set_model(options.model);
-  spec.set_staleness_bound(options.staleness_bound);
-  spec.set_server_count(options.server_count);
-  spec.set_replica_count(options.replica_count);
-  spec.set_shard_count(options.shard_count.value_or(choose_shard_count(options.server_count)));
-  spec.set_seed(options.seed);
-  spec.set_rule_version(protocol::kRuleVersion);
-  spec.set_max_bad_row_count(options.input.max_bad_row_count);
-  spec.set_compute_time_ms(options.compute_time_ms);
-  spec.mutable_scheduling()->set_policy(options.policy);
-  spec.set_partition_count(options.partition_count.value_or(kDefaultPartitionCount));
-  spec.set_clock_count(options.clock_count.value_or(kDefaultClockCount));
-  return spec;
-}
-
 pb::TableSpec make_integer_table() {
   pb::TableSpec table;
   table.set_name("sums");
@@ -106,6 +88,24 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
 
 uint64_t generate_job_id() {
   return std::max<uint64_t>(base::generate_system_random(), 1);  // 0 means no job.
+}
+
+pb::JobSpec make_base_spec(const JobOptions& options) {
+  pb::JobSpec spec;
+  spec.set_job_id(generate_job_id());
+  spec.set_model(options.model);
+  spec.set_staleness_bound(options.staleness_bound);
+  spec.set_server_count(options.server_count);
+  spec.set_replica_count(options.replica_count);
+  spec.set_shard_count(options.shard_count.value_or(choose_shard_count(options.server_count)));
+  spec.set_seed(options.seed);
+  spec.set_rule_version(protocol::kRuleVersion);
+  spec.set_max_bad_row_count(options.input.max_bad_row_count);
+  spec.set_compute_time_ms(options.compute_time_ms);
+  spec.mutable_scheduling()->set_policy(options.policy);
+  spec.set_partition_count(options.partition_count.value_or(kDefaultPartitionCount));
+  spec.set_clock_count(options.clock_count.value_or(kDefaultClockCount));
+  return spec;
 }
 
 void plan_shards(const JobOptions& options, pb::JobSpec& spec) {

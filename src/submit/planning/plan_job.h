@@ -81,6 +81,9 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
 
 uint64_t generate_job_id();
 
+// Returns a job with a new ID, and without tables or input.
+pb::JobSpec make_base_spec(const JobOptions& options);
+
 // Adapts a restored job to the servers of options.
 void plan_shards(const JobOptions& options, pb::JobSpec& spec);
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "models/model_loader.h"
+#include "models/workload.h"
 #include "submit/planning/plan_job.h"
 #include "submit/training/init_model.h"
 
@@ -17,7 +18,7 @@ constexpr uint32_t kLoaderNetworkThreadCount = 4;
 }  // namespace
 
 Status plan_warm_start(const pb::ModelMetadata& metadata, pb::JobSpec& spec) {
-  if (metadata.model() != spec.model()) {
+  if (metadata.model() != spec.model() && spec.model() != models::kScoringModelName) {
     return make_error(ErrorCode::kInvalidArgument, "its model is {}, but --model is {}",
                       metadata.model(), spec.model());
   }

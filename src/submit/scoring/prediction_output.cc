@@ -1,0 +1,127 @@
+#include "submit/scoring/prediction_output.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+
+#include "base/file_system.h"
+#include "base/ordered_tasks.h"
+#include "protocol/message_json.h"
+
+namespace spotps::submit {
+namespace {
+
+// Spark, Hive and --data skip the names that start with an underscore.
+constexpr const char* kPredictionsName = "predictions.tsv";
+constexpr const char* kRecordName = "_predictions.json";
+constexpr const char* kPartDirectoryName = "_prediction-parts";
+
+protocol::Json describe_settings(const pb::JobSpec& spec) {
+  return std::map(spec.settings().begin(), spec.settings().end());
+}
+
+}  // namespace
+
+Result<PredictionOutput> PredictionOutput::open(const RunOptions& options) {
+  const object_store::RetryPolicy retry{
+      std::chrono::duration_cast<std::chrono::milliseconds>(options.outage_timeout),
+      options.stop_token};
+  PredictionOutput output(options);
+  ASSIGN_OR_RETURN(output.directory_,
+                   object_store::open_directory(options.get_output_location(), retry));
+  output.part_location_ = output.directory_->locate_file(kPartDirectoryName);
+  if (output.is_local()) {
+    std::error_code error;
+    output.part_location_ = std::filesystem::absolute(output.part_location_, error).string();
+    if (error)
+      return make_error(ErrorCode::kIoError, "cannot resolve --output: {}", error.message());
+  }
+  ASSIGN_OR_RETURN(output.part_directory_,
+                   object_store::open_directory(output.part_location_, retry));
+  return output;
+}
+
+std::string PredictionOutput::locate_predictions() const {
+  return directory_->locate_file(kPredictionsName);
+}
+
+Result<bool> PredictionOutput::has_predictions(const pb::JobSpec& spec) const {
+  const Result<uint64_t> byte_count = directory_->get_file_size(kPredictionsName);
+  if (byte_count.status().code() == ErrorCode::kNotFound) return false;
+  RETURN_IF_ERROR(byte_count.status());
+  const Result<std::string> text = directory_->read_file(kRecordName);
+  if (text.status().code() != ErrorCode::kNotFound) RETURN_IF_ERROR(text.status());
+  const auto record =
+      protocol::Json::parse(text.ok() ? *text : "", nullptr, /*allow_exceptions=*/false);
+  if (record.is_object() && record.value("settings", protocol::Json()) == describe_settings(spec) &&
+      record.value("byte_count", protocol::Json()) == *byte_count) {
+    return true;
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} already exists, and {} does not record it for this --model, --data and "
+                    "these input options; remove it, or choose another --output",
+                    locate_predictions(), kRecordName);
+}
+
+Status PredictionOutput::create_part_directory() const {
+  if (is_local()) RETURN_IF_ERROR(base::get_posix_file_system().create_directories(part_location_));
+  return part_directory_->write_file("write-test", "");
+}
+
+Status PredictionOutput::publish_parts(const pb::JobSpec& spec,
+                                       std::span<const std::string> part_names, uint64_t line_count,
+                                       absl::FunctionRef<Status()> confirm) const {
+  // An upload appears at once. A local file does when it is renamed.
+  ASSIGN_OR_RETURN(const auto writer,
+                   (is_local() ? part_directory_ : directory_)->create_file(kPredictionsName));
+  uint64_t byte_count = 0;
+  uint64_t written_line_count = 0;
+  const auto read_part = [&](uint64_t index, int) -> Result<base::Completion> {
+    Result<std::string> text = part_directory_->read_file(part_names[index]);
+    if (text.status().code() == ErrorCode::kNotFound) {
+      return make_error(ErrorCode::kDataLoss, "a committed part is missing: {}",
+                        text.status().message());
+    }
+    RETURN_IF_ERROR(text.status());
+    const uint64_t part_line_count = std::ranges::count(*text, '\n');
+    return base::Completion([&, part_line_count, text = *std::move(text)] {
+      byte_count += text.size();
+      written_line_count += part_line_count;
+      RETURN_IF_ERROR(options_.check_interrupt());
+      return writer->append_bytes(text);
+    });
+  };
+  RETURN_IF_ERROR(base::run_ordered_tasks(part_names.size(), base::kIoThreadCount, read_part));
+  if (written_line_count != line_count) {
+    return make_error(ErrorCode::kDataLoss, "the parts in {} have {} lines; expected {}",
+                      part_location_, written_line_count, line_count);
+  }
+  RETURN_IF_ERROR(confirm());
+  RETURN_IF_ERROR(directory_->write_file(
+      kRecordName, protocol::format_json({{"job_id", fmt::to_string(spec.job_id())},
+                                          {"row_count", line_count},
+                                          {"byte_count", byte_count},
+                                          {"settings", describe_settings(spec)}})));
+  RETURN_IF_ERROR(writer->finish_file(""));
+  if (!is_local()) return {};
+  base::FileSystem& files = base::get_posix_file_system();
+  RETURN_IF_ERROR(
+      files.rename_path(part_directory_->locate_file(kPredictionsName), locate_predictions()));
+  return files.sync_directory(options_.output_directory);
+}
+
+void PredictionOutput::remove_parts() const {
+  const auto remove_objects = [&] {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, part_directory_->list_names());
+    return base::run_parallel_tasks(names.size(), base::kIoThreadCount, [&](uint64_t index) {
+      return part_directory_->remove_file(names[index]);
+    });
+  };
+  const Status status =
+      is_local() ? base::get_posix_file_system().remove_path(part_location_) : remove_objects();
+  if (!status.ok()) spdlog::warn("cannot remove {}: {}", part_location_, status.message());
+}
+
+}  // namespace spotps::submit

@@ -1,0 +1,173 @@
+"""`predict --output` writes the lines of a local `predict` once, whatever fails meanwhile."""
+
+import gzip
+import os
+import random
+import signal
+
+import numpy as np
+import pytest
+
+from harness import FIXTURE_DIRECTORY, run_spotps, wait_until
+from job_commands import JobCluster, RequestBarrier, use_storage
+from storage_server import StorageServer
+
+ROW_COUNT = 40_000
+SLOW_WORKER = ["--threads=1", "--compute-time-ms=50"]
+
+
+def make_csv(row_count, seed):
+    generator = random.Random(seed)
+    return "label,id,site,price\n" + "".join(
+        f"{int(generator.random() < 0.1 + 0.1 * (site % 5))},r{index},s{site},"
+        f"{generator.random():.3f}\n"
+        for index in range(row_count) for site in [generator.randrange(300 * seed)])
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    """Has the models fm and dcn, and rows.csv, of whose sites they know half."""
+    directory = tmp_path_factory.mktemp("models")
+    (directory / "training.csv").write_text(make_csv(5000, seed=1))
+    (directory / "rows.csv").write_text(make_csv(ROW_COUNT, seed=2))
+    for name, arguments in [("fm", ["--expiry-runs=1", "--admission-count=2"]),
+                            ("dcn", ["--hidden-units=16", "--cross-rank=4"])]:
+        run_spotps("train", "--model", name, *arguments, "--data", directory / "training.csv",
+                   "--feature-columns=site,price", "--workers=1", "--output", directory / name)
+    return directory
+
+
+@pytest.fixture
+def cluster(start_spotps, tmp_path):
+    return JobCluster(start_spotps, tmp_path)
+
+
+def make_arguments(directory, model="fm", data=None):
+    return ["--model", directory / model / "model", "--data", data or directory / "rows.csv",
+            "--keep-columns=id"]
+
+
+def start_prediction(cluster, arguments, output):
+    return cluster.start_command("predict", "--servers=2", *arguments, "--output", output)
+
+
+def wait_for_more_commits(cluster):
+    count = cluster.get_status()["committed_unit_count"]
+    wait_until(lambda: cluster.get_status()["committed_unit_count"] > count, "a commit")
+
+
+def check_output(output, arguments):
+    assert sorted(os.listdir(output)) == [".lock", "_predictions.json", "predictions.tsv"]
+    is_equal = (output / "predictions.tsv").read_text() == run_spotps("predict", *arguments).stdout
+    assert is_equal
+
+
+def test_rows_are_written_once_although_workers_and_the_command_are_lost(cluster, directory,
+                                                                         tmp_path):
+    arguments, output = make_arguments(directory), tmp_path / "out"
+    command = start_prediction(cluster, arguments, output)
+    killed, paused = [cluster.start_command("worker", *SLOW_WORKER) for _ in range(2)]
+    wait_until(lambda: cluster.get_status()["worker_count"] == 2, "both workers")
+    wait_for_more_commits(cluster)
+    killed.kill()
+    paused.send_signal(signal.SIGSTOP)
+    command.kill()
+    cluster.coordinator.kill()
+    cluster.start_coordinator()
+    status = cluster.get_status()
+    assert status["committed_unit_count"] < status["total_unit_count"]
+    assert not (output / "predictions.tsv").exists()
+    for other_arguments, other_output in [(make_arguments(directory, "dcn"), output),
+                                          (arguments[:-1], output), (arguments, tmp_path / "new")]:
+        assert start_prediction(cluster, other_arguments, other_output).wait_for_exit() == 6
+    assert cluster.run_submitter("--data", directory / "rows.csv", "--output",
+                                 output).wait_for_exit() == 6
+
+    command = start_prediction(cluster, arguments, output)
+    cluster.start_command("worker", *SLOW_WORKER)
+    wait_for_more_commits(cluster)
+    paused.send_signal(signal.SIGCONT)
+    command.wait_for_success()
+    assert "resuming job" in command.read_log()
+    check_output(output, arguments)
+
+    start_prediction(cluster, arguments, output).wait_for_success()
+    assert cluster.get_status()["job_id"] == status["job_id"]
+    refused = start_prediction(cluster, make_arguments(directory, "dcn"), output)
+    assert refused.wait_for_exit() == 1 and "already exists" in refused.read_log()
+    check_output(output, arguments)
+
+
+def test_queued_jobs_score_each_kind_of_model_and_input(cluster, directory, tmp_path):
+    lines = (directory / "rows.csv").read_text().splitlines(keepends=True)
+    lines[20_000:20_002] = ["malformed\n", '0,"a\tb\nc",s1,9e9\n']
+    (tmp_path / "rows.gz").write_bytes(gzip.compress("".join(lines).encode()))
+    old_models = FIXTURE_DIRECTORY / "models-v1"
+    jobs = [[*make_arguments(directory, "fm", tmp_path / "rows.gz"), "--max-bad-rows=1"],
+            *(["--model", path.parent / "model", "--data", path]
+              for path in sorted(old_models.glob("*/input.txt"))),
+            make_arguments(directory, "dcn")]
+    commands = [start_prediction(cluster, [*arguments, "--queue"], tmp_path / str(index))
+                for index, arguments in enumerate(jobs)]
+    cluster.start_command("worker", "--stay", "--threads=2")
+    for command in commands:
+        command.wait_for_success()
+    for index, arguments in enumerate(jobs[:-1]):
+        check_output(tmp_path / str(index), arguments)
+    # The rounding of a matrix product depends on its number of rows.
+    actual, expected = (np.array(text.split()).reshape(ROW_COUNT, 2) for text in [
+        (tmp_path / str(len(jobs) - 1) / "predictions.tsv").read_text(),
+        run_spotps("predict", *jobs[-1]).stdout])
+    assert (actual[:, 0] == expected[:, 0]).all()
+    np.testing.assert_allclose(actual[:, 1].astype(float), expected[:, 1].astype(float), atol=1e-6)
+
+
+def test_bucket_has_no_predictions_until_the_upload_completes(cluster, directory, tmp_path,
+                                                              monkeypatch):
+    with StorageServer() as storage:
+        use_storage(storage, monkeypatch, tmp_path)
+        storage.put_object("/bucket/rows.csv", (directory / "rows.csv").read_bytes())
+        arguments = make_arguments(directory, data="s3://bucket/rows.csv")
+        barrier = RequestBarrier(lambda request: request.path.endswith("/_predictions.json")
+                                 and request.command == "PUT")
+        storage.select_request_fault = barrier
+        command = start_prediction(cluster, arguments, "s3://bucket/out")
+        cluster.start_worker().wait_for_success()
+        barrier.wait_for_request()
+        command.kill()
+        assert "/bucket/out/predictions.tsv" not in storage.objects
+        barrier.release_requests()
+        start_prediction(cluster, arguments, "s3://bucket/out").wait_for_success()
+        assert sorted(storage.objects) == ["/bucket/out/_predictions.json",
+                                           "/bucket/out/predictions.tsv", "/bucket/rows.csv"]
+        is_equal = (storage.objects["/bucket/out/predictions.tsv"][0].decode()
+                    == run_spotps("predict", *arguments).stdout)
+        assert is_equal and cluster.get_status()["phase"] == "exported"
+
+
+@pytest.mark.parametrize("damage, error", [
+    (lambda path: path.unlink(), "a committed part is missing"),
+    (lambda path: path.write_text(""), f"lines; expected {ROW_COUNT}")], ids=["removed", "emptied"])
+def test_damaged_part_publishes_nothing(cluster, directory, tmp_path, damage, error):
+    arguments, output = make_arguments(directory), tmp_path / "out"
+    command = start_prediction(cluster, arguments, output)
+    wait_until(lambda: (status := cluster.get_status())["phase"] == "running"
+               and status["min_clock"] == 0, "the loaded model")
+    command.kill()
+    cluster.start_worker().wait_for_success()
+    for path in output.glob("*/job*-unit0-*"):
+        damage(path)
+    command = start_prediction(cluster, arguments, output)
+    assert command.wait_for_exit() == 1 and error in command.read_log()
+    assert not (output / "predictions.tsv").exists()
+
+
+def test_defaults_of_submit_leave_a_local_prediction_as_it_is(directory, tmp_path, monkeypatch):
+    arguments = make_arguments(directory)
+    (tmp_path / "spotps.conf").write_text(f"output = {tmp_path}/out\nservers = 9\n")
+    monkeypatch.setenv("SPOTPS_CONFIG", str(tmp_path / "spotps.conf"))
+    monkeypatch.setenv("SPOTPS_COORDINATORS", "127.0.0.1:1")
+    monkeypatch.setenv("SPOTPS_CREDENTIALS", str(tmp_path / "absent"))
+    assert run_spotps("predict", *arguments).stdout.count("\n") == ROW_COUNT
+    result = run_spotps("predict", *arguments, "--coordinators=127.0.0.1:1", check=False)
+    assert result.returncode != 0 and "--coordinators requires --output" in result.stderr
