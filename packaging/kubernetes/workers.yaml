@@ -24,7 +24,8 @@ spec:
       containers:
         - name: worker
           image: spotps:0.5.0
-          args: [worker, --threads=1]  # As requested below; a pod without a limit sees all cores.
+          # One thread, as requested below; a pod without a limit sees all cores.
+          args: [worker, --stay, --threads=1]
           envFrom: [{configMapRef: {name: spotps}}]
           resources:
             requests: {cpu: "1", memory: 512Mi}

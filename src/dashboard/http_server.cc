@@ -34,10 +34,10 @@ class BoundedThreadPool final : public httplib::TaskQueue {
   httplib::ThreadPool pool_{kMaxConnectionCount};
 };
 
-int verify_operator(int is_chain_valid, X509_STORE_CTX* chain) {
+int verify_reader(int is_chain_valid, X509_STORE_CTX* chain) {
   if (is_chain_valid == 0 || X509_STORE_CTX_get_error_depth(chain) > 0) return is_chain_valid;
-  if (net::get_certificate_role(X509_STORE_CTX_get_current_cert(chain)) == net::PeerRole::kOperator)
-    return 1;
+  const auto role = net::get_certificate_role(X509_STORE_CTX_get_current_cert(chain));
+  if (role == net::PeerRole::kOperator || role == net::PeerRole::kMonitor) return 1;
   X509_STORE_CTX_set_error(chain, X509_V_ERR_CERT_REJECTED);
   return 0;
 }
@@ -47,7 +47,7 @@ Result<std::unique_ptr<httplib::Server>> make_tls_server(const std::string& cred
   SSL_CTX* const source = context->native_handle();
   auto server = std::make_unique<httplib::SSLServer>([source](SSL_CTX& target) {
     SSL_CTX_set1_cert_store(&target, SSL_CTX_get_cert_store(source));
-    SSL_CTX_set_verify(&target, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_operator);
+    SSL_CTX_set_verify(&target, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_reader);
     SSL_CTX_set_session_cache_mode(&target, SSL_SESS_CACHE_OFF);
     return SSL_CTX_set_min_proto_version(&target, TLS1_3_VERSION) == 1 &&
            SSL_CTX_set_num_tickets(&target, 0) == 1 &&

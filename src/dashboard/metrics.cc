@@ -96,6 +96,8 @@ void add_worker_metrics(const pb::JobStatus& status, MetricList& metrics) {
   }
   metrics.add_series("useful_workers", "Workers beyond which the job would be no faster.",
                      status.useful_worker_count());
+  metrics.add_series("queued_jobs", "Commands that wait for the cluster.",
+                     status.queued_jobs_size());
   metrics.add_series("excluded_workers", "Excluded workers, including recently exited ones.",
                      status.excluded_worker_count());
   const pb::JobCounters& counters = status.counters();

@@ -148,7 +148,8 @@ pb::MemberReport MembershipService::answer_request(const pb::MembershipRequest& 
 void MembershipService::handle_frame(net::ConnectionId connection, net::PeerRole role,
                                      net::Frame frame) {
   pb::MembershipRequest request;
-  if (role != net::PeerRole::kWorker && role != net::PeerRole::kServer &&
+  using enum net::PeerRole;
+  if ((role == kCoordinator || role == kOperator || role == kUnrestricted) &&
       request.ParseFromArray(frame.header.data(), static_cast<int>(frame.header.size()))) {
     pb::MemberReport reply;
     if (const Status error = check_role(role, request); !error.ok()) {

@@ -174,7 +174,8 @@ Status issue_credentials(const Identity& authority, std::string_view unit,
 
 }  // namespace
 
-Status create_cluster_credentials(const std::string& directory, int valid_day_count) {
+Status create_cluster_credentials(const std::string& directory, int valid_day_count,
+                                  const std::vector<std::string>& dashboard_hosts) {
   std::error_code error;
   if (std::filesystem::exists(directory, error) && !std::filesystem::is_empty(directory, error)) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -182,12 +183,14 @@ Status create_cluster_credentials(const std::string& directory, int valid_day_co
   }
   RETURN_IF_ERROR(create_private_directory(directory));
   ASSIGN_OR_RETURN(const Identity authority, create_authority(valid_day_count));
-  for (const PeerRole role :
-       {PeerRole::kCoordinator, PeerRole::kServer, PeerRole::kWorker, PeerRole::kOperator}) {
+  for (const PeerRole role : kCertificateRoles) {
     const std::string_view name = get_role_name(role);
     // The host names serve browsers and Prometheus, which verify the dashboard's name.
-    const std::vector<std::string> hosts = {fmt::format("{}.spotps.internal", name), "localhost",
-                                            "127.0.0.1"};
+    std::vector<std::string> hosts = {fmt::format("{}.spotps.internal", name), "localhost",
+                                      "127.0.0.1"};
+    if (role == PeerRole::kCoordinator) {
+      hosts.insert(hosts.end(), dashboard_hosts.begin(), dashboard_hosts.end());
+    }
     RETURN_IF_ERROR(
         issue_credentials(authority, name, hosts, fmt::format("{}/{}", directory, name)));
   }

@@ -21,7 +21,11 @@ struct CredentialPaths {
   std::string key;
 };
 
-// Returns "coordinator", "server", "worker", "operator" or "unrestricted".
+inline constexpr PeerRole kCertificateRoles[] = {PeerRole::kCoordinator, PeerRole::kServer,
+                                                 PeerRole::kWorker, PeerRole::kOperator,
+                                                 PeerRole::kMonitor};
+
+// Returns "coordinator", "server", "worker", "operator", "monitor" or "unrestricted".
 std::string_view get_role_name(PeerRole role);
 
 // The inverse of get_role_name, except that no name yields kUnrestricted.

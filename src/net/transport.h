@@ -24,7 +24,7 @@ constexpr size_t kMaxFramePayloadBytes = size_t{256} << 20;
 
 // What a peer's certificate entitles it to. Plaintext connections exist only on loopback, and
 // their peers are kUnrestricted.
-enum class PeerRole { kUnrestricted, kCoordinator, kServer, kWorker, kOperator };
+enum class PeerRole { kUnrestricted, kCoordinator, kServer, kWorker, kOperator, kMonitor };
 
 struct Frame {
   std::string_view header;  // Valid during the call only.

@@ -43,7 +43,7 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kReplicaQuery:
       return is_server || is_operator;
     case Message::kStatusRequest:
-      return is_operator || is_coordinator || is_server;
+      return is_operator || is_coordinator || is_server || role == net::PeerRole::kMonitor;
     case Message::kSubmitRequest:
     case Message::kHistoryRequest:
     case Message::kControlRequest:
@@ -127,6 +127,12 @@ Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender
     return make_error(ErrorCode::kPermissionDenied, "{} credentials may not send {}",
                       net::get_role_name(sender_role),
                       pb::Message::descriptor()->FindFieldByNumber(message.body_case())->name());
+  }
+  // These fields delay the training, and count as a submitter's contact.
+  if (sender_role == net::PeerRole::kMonitor &&
+      (message.job_id() != 0 || message.status_request().training_delay_ms() != 0)) {
+    return Status(ErrorCode::kPermissionDenied,
+                  "monitor credentials may not send job_id or training_delay_ms");
   }
   return message;
 }

@@ -41,4 +41,11 @@ std::vector<pb::QueuedJob> JobQueue::list_jobs(base::TimePoint now) const {
   return jobs;
 }
 
+void JobQueue::fill_status(base::TimePoint now, pb::JobStatus& status) const {
+  for (pb::QueuedJob& job : list_jobs(now)) *status.add_queued_jobs() = std::move(job);
+  const bool is_blocked = status.phase() == pb::PHASE_RUNNING || status.phase() == pb::PHASE_PAUSED;
+  if (status.queued_jobs().empty() || is_blocked) return;
+  status.set_useful_worker_count(std::max(status.worker_count(), 1U));
+}
+
 }  // namespace spotps::coordinator

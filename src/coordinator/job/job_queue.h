@@ -23,6 +23,10 @@ class JobQueue {
   // Omits the jobs whose submitters have become silent.
   std::vector<pb::QueuedJob> list_jobs(base::TimePoint now) const;
 
+  // Adds the queued jobs. If one is about to start, keeps useful_worker_count from falling below
+  // worker_count and 1, since that job's size is unknown until its submission.
+  void fill_status(base::TimePoint now, pb::JobStatus& status) const;
+
  private:
   struct Entry {
     double get_waited_seconds(base::TimePoint now) const {

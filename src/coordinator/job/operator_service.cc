@@ -16,9 +16,7 @@ void OperatorService::handle_request(net::ConnectionId connection, const pb::Mes
     auto send_status = [this, connection, reply = protocol::make_reply(request),
                         is_detailed = request.status_request().detailed()]() mutable {
       *reply.mutable_status_reply() = callbacks_.get_status(is_detailed);
-      for (pb::QueuedJob& job : queue_.list_jobs(context_.get_running_time())) {
-        *reply.mutable_status_reply()->add_queued_jobs() = std::move(job);
-      }
+      queue_.fill_status(context_.get_running_time(), *reply.mutable_status_reply());
       send_reply(connection, reply);
     };
     // While etcd is unavailable a plain status is still sent, and says so.

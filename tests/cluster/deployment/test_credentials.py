@@ -113,7 +113,8 @@ def test_coordinator_port_checks_roles(cluster):
     assert b"integer" in send_request(address, cluster.credentials / "operator",
                                       encode_request(STATUS_REQUEST))
     for request_type, permitted_roles in [
-            (STATUS_REQUEST, ["operator", "coordinator", "server"]), (SUBMIT_REQUEST, ["operator"]),
+            (STATUS_REQUEST, ["operator", "coordinator", "server", "monitor"]),
+            (SUBMIT_REQUEST, ["operator"]),
             (CONTROL_REQUEST, ["operator"]), (HISTORY_REQUEST, ["operator"]),
             (WORKER_HELLO, ["worker", "operator"]), (COMMIT_REQUEST, ["worker", "operator"]),
             (SERVER_HELLO, ["server"]), (COORDINATOR_PING, ["coordinator"])]:
@@ -152,12 +153,26 @@ def test_etcd_ports_serve_only_members(cluster, port_offset):
         assert b"HTTP" not in send_request(address, credentials, HTTP_REQUEST % b"/version")
 
 
-def test_dashboard_serves_only_operators(cluster):
+def test_dashboard_serves_only_operators_and_monitors(cluster):
     request = HTTP_REQUEST % b"/status.json"
     wait_until(lambda: b" 200 " in send_request(cluster.dashboard,
                                                 cluster.credentials / "operator", request))
-    for credentials in cluster.list_other_credentials("operator"):
+    for credentials in cluster.list_other_credentials("operator", "monitor"):
         assert b" 200 " not in send_request(cluster.dashboard, credentials, request), credentials
+
+
+def test_monitor_reads_the_status_and_changes_nothing(cluster):
+    monitor = cluster.credentials / "monitor"
+    wait_until(lambda: b" 200 " in send_request(cluster.dashboard, monitor,
+                                                HTTP_REQUEST % b"/metrics"))
+    arguments = ["--coordinators", cluster.train.get_coordinators(), "--credentials", monitor]
+    assert "integer" in run_spotps("status", *arguments).stdout
+    result = run_spotps("cancel", *arguments, check=False)
+    assert result.returncode == 1 and "monitor credentials may not send" in result.stderr
+    training_delay = bytes([STATUS_REQUEST << 3 & 127 | 130, STATUS_REQUEST >> 4, 2, 2 << 3, 1])
+    assert b"may not send job_id or training_delay_ms" in send_request(
+        cluster.get_active_coordinator(), monitor,
+        encode_frame(PROTOCOL_VERSION_FIELD + training_delay))
 
 
 def test_commands_with_wrong_credentials_fail_with_the_reason(cluster, tmp_path):
@@ -213,7 +228,8 @@ def test_listening_beyond_loopback_requires_credentials(tmp_path, command):
 def test_init_writes_private_files_and_never_overwrites(tmp_path):
     directory = tmp_path / "credentials"
     run_spotps("init", "--output", directory)
-    assert sorted(os.listdir(directory)) == ["coordinator", "operator", "server", "worker"]
+    assert sorted(os.listdir(directory)) == ["coordinator", "monitor", "operator", "server",
+                                             "worker"]
     assert all(path.stat().st_mode & 0o077 == 0 for path in [directory, *directory.rglob("*")])
     key = (directory / "worker" / "key.pem").read_text()
     assert run_spotps("init", "--output", directory, check=False).returncode == 1

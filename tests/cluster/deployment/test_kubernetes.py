@@ -1,9 +1,14 @@
-"""What the Kubernetes manifests rely on: their readiness probes, and SIGTERM to PID 1."""
+"""What the Kubernetes manifests rely on: probes, the autoscaler's metric, and SIGTERM to PID 1."""
 
+import contextlib
+import http.client
+import json
 import os
 import signal
 import socket
+import ssl
 import subprocess
+import urllib.parse
 from pathlib import Path
 
 import pytest
@@ -67,6 +72,58 @@ def test_server_is_ready_only_while_every_shard_is_replicated(start_train):
     wait_until(lambda: "under-replicated" in probe_server("server-0").stderr)
     os.kill(peer_pid, signal.SIGCONT)
     wait_until(lambda: all(probe_server(f"server-{index}").returncode == 0 for index in range(2)))
+
+
+def make_trigger_reader(address, credentials):
+    """Returns a function that reads the metric as keda.yaml describes, or None after an error."""
+    path = REPOSITORY_DIRECTORY / "packaging" / "kubernetes" / "autoscaling" / "keda.yaml"
+    _, authentication, scaled_object = yaml.safe_load_all(path.read_text())
+    files = {entry["parameter"]: credentials / entry["name"].removeprefix("spotps-") / entry["key"]
+             for entry in authentication["spec"]["secretTargetRef"]}
+    context = ssl.create_default_context(cafile=files["ca"])
+    context.load_cert_chain(files["cert"], files["key"])
+    trigger = scaled_object["spec"]["triggers"][0]["metadata"]
+    url = urllib.parse.urlsplit(trigger["url"])
+
+    def read_metric():
+        connection = http.client.HTTPConnection(url.netloc)
+        with contextlib.suppress(ConnectionError), contextlib.closing(connection):
+            connection.sock = context.wrap_socket(socket.create_connection(address),
+                                                  server_hostname=url.hostname)
+            connection.request("GET", url.path)
+            return json.load(connection.getresponse()).get(trigger["valueLocation"])
+    return read_metric
+
+
+def test_autoscaler_starts_from_zero_workers_and_returns_to_zero(start_spotps, tmp_path):
+    host, credentials = allocate_loopback_host(), tmp_path / "credentials"
+    run_spotps("init", "--output", credentials, "--dashboard-host=spotps-dashboard.default.svc")
+    read_metric = make_trigger_reader((host, 7480), credentials)
+
+    def start_role(role, *arguments):
+        return start_spotps(*arguments, "--coordinators", f"{host}:7001", "--credentials",
+                            credentials / role)
+
+    def start_job(name):
+        return start_role("operator", "submit", "--model=integer", "--partitions=6", "--clocks=2",
+                          "--servers=2", "--queue", "--output", tmp_path / name)
+
+    start_role("coordinator", "coordinator", "--listen", f"{host}:7001", "--dashboard",
+               f"{host}:7480", "--data-directory", tmp_path / "coordinator")
+    for index in range(2):
+        start_role("server", "server", "--listen", f"{host}:0", "--machine", index,
+                   "--data-directory", tmp_path / f"server-{index}")
+    wait_until(lambda: read_metric() == 0, "an idle cluster")
+    first_job = start_job("first")
+    wait_until(lambda: read_metric() == 12, "one worker for each unit")
+    first_job.kill()
+    start_role("worker", "worker", "--stay")
+    wait_until(lambda: read_metric() == 0, "a sealed job")
+    second_job = start_job("second")
+    wait_until(lambda: read_metric() == 1, "a queued job")
+    for job in [start_job("first"), second_job]:
+        job.wait_for_success()
+    wait_until(lambda: read_metric() == 0, "an idle cluster")
 
 
 @pytest.fixture
