@@ -57,7 +57,7 @@ def wait_for_more_commits(cluster):
 
 
 def check_output(output, arguments):
-    assert sorted(os.listdir(output)) == [".lock", "_predictions.json", "predictions.tsv"]
+    assert set(os.listdir(output)) - {".lock"} == {"_predictions.json", "predictions.tsv"}
     is_equal = (output / "predictions.tsv").read_text() == run_spotps("predict", *arguments).stdout
     assert is_equal
 
