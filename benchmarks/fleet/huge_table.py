@@ -86,7 +86,7 @@ def describe_rate(samples: list[Sample]) -> str:
     seconds = max(samples[-1][0] - samples[0][0], SAMPLE_INTERVAL_SECONDS)
     unit_count = samples[-1][1]["committed_unit_count"] - samples[0][1]["committed_unit_count"]
     commit_times = [next(group)[0] for _, group in itertools.groupby(
-        samples, lambda sample: sample[1]["committed_unit_count"])]
+        samples, lambda sample: int(sample[1]["committed_unit_count"]))]
     gap_seconds = max((end - start for start, end in itertools.pairwise(commit_times)), default=0)
     return (f"{seconds:.1f} s, {unit_count * KEYS_PER_UNIT / seconds / 1e6:.1f}M keys/s, "
             f"longest gap {gap_seconds:.1f} s")
