@@ -9,6 +9,7 @@ import argparse
 import bisect
 import itertools
 import json
+import statistics
 import subprocess
 import sys
 import threading
@@ -74,6 +75,9 @@ def summarize_samples(samples: list[Sample]) -> dict[str, Any]:
             (last.server_cpu_seconds - first.server_cpu_seconds) / steady_count * 1e6,
         "worker_cpu_us_per_example": usage["cpu_seconds"] / steady_count * 1e6,
         "sent_bytes_per_example": usage["sent_bytes"] / steady_count,
+        "received_bytes_per_example": usage["received_bytes"] / steady_count,
+        "mean_worker_count": statistics.fmean(
+            sample.status["worker_count"] for sample in samples if sample.seconds <= end.seconds),
         "bottlenecks": Counter(sample.status["bottleneck"] for sample in steady_samples),
         "useful_worker_count": sorted(sample.status.get("useful_worker_count", 0)
                                       for sample in steady_samples)[len(steady_samples) // 2],
