@@ -123,6 +123,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Naming the bottleneck](bottleneck.md)
 - [A job is a record, and any other command names it](job-record.md)
 - [Four figures of the status that were wrong](status-figures.md)
+- [Scaling from zero workers](autoscaling.md)
+- [Scoring on the fleet, and row lookups](fleet-scoring.md)
 
 ## Measurements
 
