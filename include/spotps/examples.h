@@ -12,9 +12,9 @@ namespace spotps {
 
 // Input rows in compressed sparse row form. A row may have no features, or one key twice.
 struct Examples {
-  // For each row.
+  // label_count for each row, in the schema's order. One of several is NaN if the row lacks it.
   std::vector<float> labels;
-  std::vector<float> weights;
+  std::vector<float> weights;  // For each row.
   // Row i has the features [offsets[i], offsets[i + 1]).
   std::vector<uint32_t> offsets = {0};
 
@@ -26,8 +26,9 @@ struct Examples {
 
   std::vector<uint64_t> distinct_keys;
   uint32_t field_count = 0;  // Of the whole input.
+  uint32_t label_count = 1;
 
-  size_t get_row_count() const { return labels.size(); }
+  size_t get_row_count() const { return labels.size() / label_count; }
 };
 
 // Returns the name of each field of the job's input, by index: a column, the columns of a cross

@@ -49,17 +49,21 @@ class Predictor {
   // and a null cell named "parent" stands for all its fields.
   std::vector<std::string> list_columns() const;
 
+  // Returns the names of the model's labels, in the order of its predictions.
+  std::vector<std::string> list_labels() const;
+
   // Returns the unit of a Parquet duration column, whose values are counts of it; 0 if unknown.
   std::chrono::nanoseconds get_duration_unit(std::string_view column) const;
 
-  // Returns a probability, or for mf a rating. row is not retained.
+  // Returns the first label's probability, or for mf a rating. row is not retained.
   //
   // An omitted column is null, and a column that the model lacks is ignored. A row with both may
   // have a misspelled name, and gives kInvalidArgument, as does a value that does not fit its
   // column.
   Result<float> predict(std::span<const Cell> row) const;
 
-  // Faster for many rows. An error names the row's index.
+  // Returns a prediction for each label of the first row, then of the second, and so on. Faster for
+  // many rows. An error names the row's index.
   Result<std::vector<float>> predict(std::span<const Row> rows) const;
 
  private:

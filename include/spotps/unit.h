@@ -190,10 +190,10 @@ class Unit {
   // kFailedPrecondition before read_examples.
   Status set_loss(double loss_sum);
 
-  // Reports a probability for each of the examples, from before the unit's updates, which adds to
-  // the job's log-loss, AUC and calibration. It also sets the loss to the log-loss, unless the unit
-  // has one. Returns kInvalidArgument unless all probabilities and labels are in [0, 1], and
-  // kFailedPrecondition before read_examples.
+  // Reports a probability for each element of Examples::labels, from before the unit's updates,
+  // which adds to each label's log-loss, AUC and calibration. It also sets the loss to the sum of
+  // the log-losses, unless the unit has one. Returns kInvalidArgument unless all probabilities and
+  // present labels are in [0, 1], and kFailedPrecondition before read_examples.
   Status set_predictions(std::span<const float> probabilities);
 
   // Applies all buffered updates atomically, or none. Blocks until the outcome is known. Returns

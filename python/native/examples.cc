@@ -6,6 +6,7 @@
 
 #include "binding_support.h"
 #include "data/example_reader.h"
+#include "data/features/label_columns.h"
 #include "data/input_segments.h"
 #include "models/custom/custom_manifest.h"
 #include "models/custom/examples_builder.h"
@@ -25,7 +26,7 @@ class InputReader {
   InputReader(pb::Manifest manifest, uint32_t field_count)
       : manifest_(std::move(manifest)),
         reader_(data::make_example_reader(manifest_, {.includes_fields = true})),
-        builder_(field_count) {
+        builder_(manifest_.schema(), field_count) {
     const data::PositionRange range = {0, manifest_.position_count()};
     reader_->prefetch_ranges({&range, 1});
   }
@@ -41,6 +42,7 @@ class InputReader {
         !status.ok()) {
       return Status(ErrorCode::kInvalidArgument, std::string(status.message()));
     }
+    data::split_label_columns(std::string(schema.label_column()), schema);
     const pb::ModelMetadata& model = stored_model != nullptr
                                          ? stored_model->get_metadata()
                                          : pb::ModelMetadata::default_instance();
@@ -114,7 +116,7 @@ void visit_arrays(Examples& examples, Visitor visit) {
 }
 
 py::dict copy_arrays(Examples& examples) {
-  py::dict state("field_count"_a = examples.field_count);
+  py::dict state("field_count"_a = examples.field_count, "label_count"_a = examples.label_count);
   visit_arrays(examples, [&]<typename Value>(const char* name, const std::vector<Value>& values) {
     state[name] = make_array<Value>(values);
   });
@@ -125,6 +127,7 @@ py::dict copy_arrays(Examples& examples) {
 Examples restore_examples(const py::dict& state) {
   Examples examples;
   examples.field_count = state["field_count"].cast<uint32_t>();
+  if (state.contains("label_count")) examples.label_count = state["label_count"].cast<uint32_t>();
   visit_arrays(examples, [&]<typename Value>(const char* name, std::vector<Value>& values) {
     const auto array = state[name].cast<Array<Value>>();
     values.assign(array.data(), array.data() + array.size());
@@ -139,6 +142,7 @@ void bind_examples(py::module_& module) {
       .def(py::init(&restore_examples))
       .def("copy_arrays", &copy_arrays)
       .def_readonly("field_count", &Examples::field_count)
+      .def_readonly("label_count", &Examples::label_count)
       .def("get_row_count", &Examples::get_row_count)
       .def("copy_labels", make_array_getter(&Examples::labels))
       .def("copy_weights", make_array_getter(&Examples::weights))

@@ -139,7 +139,9 @@ py::class_<Reader> bind_row_reader(py::module_& module, const char* name) {
 }  // namespace
 
 void bind_predictor(py::module_& module) {
-  bind_row_reader<Predictor>(module, "Predictor").def("predict", &predict_rows);
+  bind_row_reader<Predictor>(module, "Predictor")
+      .def("predict", &predict_rows)
+      .def("list_labels", &Predictor::list_labels);
   bind_row_reader<Featurizer>(module, "Featurizer").def("encode", &encode_rows);
   // Version 2 gives the text of a Parquet value. The encoder applies the model's version to it.
   module.def("normalize_time", [](std::string_view text) {

@@ -40,9 +40,15 @@ class Examples:
     def __len__(self) -> int:
         return self._native_examples.get_row_count()
 
+    @property
+    def label_count(self) -> int:
+        return self._native_examples.label_count
+
     @cached_property
     def labels(self) -> NDArray[np.float32]:
-        return self._native_examples.copy_labels()
+        """With several labels, the shape is [rows, label_count], and a missing label is NaN."""
+        labels = self._native_examples.copy_labels()
+        return labels if self.label_count == 1 else labels.reshape(-1, self.label_count)
 
     @cached_property
     def weights(self) -> NDArray[np.float32]:
@@ -98,7 +104,7 @@ def list_names(names: Names) -> list[str]:
 
 
 def read_examples(data: Locations, model: Model | None = None, *, row_count: int = 4096,
-                  has_labels: bool = True, label_column: str = "", weight_column: str = "",
+                  has_labels: bool = True, label_column: Names = "", weight_column: str = "",
                   columns: Names = (), feature_columns: Names = (), ignore_columns: Names = (),
                   categorical_columns: Names = (), numeric_columns: Names = (),
                   real_columns: Names = (), list_columns: Names = (), list_separator: str = "",
@@ -116,7 +122,7 @@ def read_examples(data: Locations, model: Model | None = None, *, row_count: int
     schema = {
         "quoting": f"QUOTING_{quoting.upper() or 'DETECT'}", "multiline_rows": multiline_rows,
         "has_plain_directories": plain_directories,
-        "label_column": label_column, "weight_column": weight_column,
+        "label_column": ",".join(list_names(label_column)), "weight_column": weight_column,
         "headerless_columns": list_names(columns), "selected_columns": list_names(feature_columns),
         "ignored_columns": list_names(ignore_columns),
         "categorical_columns": list_names(categorical_columns),

@@ -135,14 +135,21 @@ class Predictor(RowReader[_native.Predictor]):
 
     _native_class = _native.Predictor
 
+    @property
+    def labels(self) -> list[str]:
+        """The names of the model's labels, in the order of its predictions."""
+        return self._reader.list_labels()
+
     def predict(self, rows: Iterable[Mapping[Any, Any]]) -> NDArray[np.float32]:
-        """Returns a probability, or for mf a rating, for each row.
+        """Returns a probability, or for mf a rating, for each row; [rows, labels] if several.
 
         A row maps column names, or LIBSVM indexes, to raw values; a struct is a dict. An omitted
         column is null, and a column that the model lacks is ignored. A row with both may have a
         misspelled name, and raises ValueError, as does a value that does not fit its column.
         """
-        return self._reader.predict(list_rows(rows), self._flatten_value)
+        predictions = self._reader.predict(list_rows(rows), self._flatten_value)
+        label_count = len(self.labels)
+        return predictions if label_count == 1 else predictions.reshape(-1, label_count)
 
 
 class Featurizer(RowReader[_native.Featurizer]):

@@ -159,8 +159,9 @@ class Unit:
         if label_sum is None:
             label_sum = 0
             if self.is_validation and self._examples and self._examples.weights.any():
+                labels = np.nan_to_num(self._examples.labels.reshape(len(self._examples), -1)[:, 0])
                 label_sum = example_count * float(np.average(
-                    self._examples.labels, weights=self._examples.weights.astype(np.float64)))
+                    labels, weights=self._examples.weights.astype(np.float64)))
         self._native_unit.set_metrics(example_count, loss_sum, label_sum)
 
     def set_loss(self, loss_sum: float) -> None:
@@ -168,12 +169,18 @@ class Unit:
         self._native_unit.set_loss(loss_sum)
 
     def set_predictions(self, probabilities: ArrayLike) -> None:
-        """Reports a probability for each of examples, from before the unit's updates.
+        """Reports a probability for each element of examples.labels, before the unit's updates.
 
-        They add to the job's log-loss, AUC and calibration. The unit's loss becomes their log-loss,
-        unless it has one. Raises ValueError for a wrong count, or a value outside [0, 1].
+        They add to each label's log-loss, AUC and calibration. The unit's loss becomes the sum of
+        their log-losses, unless it has one. Raises ValueError for a wrong shape, or a value outside
+        [0, 1].
         """
-        self._native_unit.set_predictions(np.ascontiguousarray(probabilities, dtype=np.float32))
+        array = np.ascontiguousarray(probabilities, dtype=np.float32)
+        examples = self._examples
+        if examples and examples.label_count > 1 and array.shape != examples.labels.shape:
+            raise ValueError(f"probabilities has the shape {array.shape}; expected "
+                             f"{examples.labels.shape}, which is [rows, labels]")
+        self._native_unit.set_predictions(array)
 
     def push(self) -> bool:
         """Applies all buffered updates atomically, or none. Blocks.

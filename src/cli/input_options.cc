@@ -9,6 +9,7 @@
 
 #include "cli/schema_file.h"
 #include "data/features/column_names.h"
+#include "data/features/label_columns.h"
 
 namespace spotps::cli {
 namespace {
@@ -65,9 +66,13 @@ void add_rate_option(CLI::App& command, const std::string& name,
 }
 
 void add_column_options(CLI::App& command, pb::InputSchema& schema) {
-  add_text_option(
-      command, "--label-column", schema.mutable_label_column(),
-      "Label column (default: the column named label, click, clicked, target or rating)");
+  command
+      .add_option_function<std::string>(
+          "--label-column",
+          [&schema](const std::string& text) { data::split_label_columns(text, schema); },
+          "Label columns (default: the column named label, click, clicked, target or rating)")
+      ->type_name("NAME,...")
+      ->group(kGroup);
   add_column_list_option(
       command, "--feature-columns", schema.mutable_selected_columns(),
       "The only feature columns (default: the model's, or without a model all columns)");

@@ -10,6 +10,7 @@
 #include "cli/fleet_prediction.h"
 #include "cli/input_options.h"
 #include "cli/text_output.h"
+#include "data/features/label_columns.h"
 #include "data/pipe_spool.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
@@ -121,6 +122,7 @@ std::string format_quality_table(const protocol::Json& quality) {
 
 Status print_quality(bool is_json, const pb::ModelMetadata& metadata,
                      const models::ModelScorer& scorer, const pb::Manifest& manifest) {
+  RETURN_IF_ERROR(data::check_same_labels(metadata.input_schema(), manifest.schema()));
   ASSIGN_OR_RETURN(const submit::QualityMetrics metrics,
                    submit::evaluate_stored_model(metadata.model_settings(), scorer, manifest));
   const protocol::Json quality = metrics.convert_to_json(manifest.schema());
@@ -143,7 +145,7 @@ void add_predict_command(CLI::App& app) {
   const auto options = std::make_shared<ScoringOptions>();
   options->input.label_type = pb::LABEL_IGNORED;
   CLI::App& command =
-      *app.add_subcommand("predict", "Print one prediction for each row of the input, in order");
+      *app.add_subcommand("predict", "Print each row's prediction of each label, in order");
   add_model_option(command, options->model_directory);
   add_input_options(command, options->input)->required();
   add_unlabeled_option(command, options->input.schema);

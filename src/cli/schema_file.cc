@@ -130,7 +130,7 @@ void emit_columns(YAML::Emitter& out, const pb::InputSchema& schema) {
     inferred_columns[data::convert_to_lowercase(column.name())] = column;
   }
   const NameSet optional_names(schema.optional_columns());
-  NameSet printed_names;
+  NameSet printed_names(schema.further_label_columns());
   printed_names.insert(schema.label_column());
   printed_names.insert(schema.weight_column());
   out << "columns" << YAML::BeginMap;
@@ -250,8 +250,10 @@ class SchemaParser {
       schema_.set_format(format);
     } else if (entry.key == "labels") {
       ASSIGN_OR_RETURN(const NameList names, parse_names(entry));
-      if (names.size() > 1) return make_value_error(entry, "several labels are not supported");
       schema_.set_label_column(names[0]);
+      schema_.mutable_further_label_columns()->Assign(names.begin() + 1, names.end());
+      if (const Status status = data::validate_label_columns(schema_); !status.ok())
+        return make_line_error(entry, status.message());
     } else if (entry.key == "weight") {
       ASSIGN_OR_RETURN(*schema_.mutable_weight_column(), parse_text(entry));
     } else if (entry.key == "dialect") {
@@ -388,6 +390,7 @@ class SchemaParser {
   Status parse_column(const Entry& entry) {
     const std::string& name = entry.key;
     if (data::equals_ignoring_case(name, schema_.label_column()) ||
+        NameSet(schema_.further_label_columns()).contains(name) ||
         data::equals_ignoring_case(name, schema_.weight_column())) {
       return make_line_error(
           entry, fmt::format("column {} is also the label or the weight", data::quote_text(name)));
@@ -457,6 +460,7 @@ std::string format_schema(const pb::InputSchema& schema) {
   if (!schema.label_column().empty()) {
     NameList names;
     *names.Add() = schema.label_column();
+    names.MergeFrom(schema.further_label_columns());
     emit_names(out << "labels", names);
   }
   if (!schema.weight_column().empty()) emit_name(out << "weight", schema.weight_column());

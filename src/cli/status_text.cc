@@ -127,10 +127,14 @@ void add_job_rows(const pb::JobStatus& status, Table& table) {
                                              status.totals().example_count())});
   if (status.recent_loss() != 0)
     table.push_back({"Loss", fmt::format("{:.5f}", status.recent_loss())});
-  if (!status.recent_quality().empty() && status.recent_quality(0).has_auc()) {
-    table.push_back({"AUC", fmt::format("{:.4f}, predicted/actual clicks {:.3f}",
-                                        status.recent_quality(0).auc(),
-                                        status.recent_quality(0).calibration())});
+  for (int index = 0; index < status.recent_quality_size(); ++index) {
+    const pb::QualityFigures& figures = status.recent_quality(index);
+    if (!figures.has_auc()) continue;
+    table.push_back(
+        {"AUC",
+         fmt::format("{:.4f}, predicted/actual {} {:.3f}", figures.auc(),
+                     index < status.label_names_size() ? status.label_names(index) : "clicks",
+                     figures.calibration())});
   }
   table.push_back({"Workers", summarize_workers(status)});
   add_excluded_worker_rows(status, table);

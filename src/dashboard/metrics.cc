@@ -74,8 +74,11 @@ void add_quality_metrics(const pb::JobStatus& status, MetricList& metrics) {
                                        std::pair("validation", &status.validation_quality())}) {
       for (int index = 0; index < labels->size(); ++index) {
         if (!std::invoke(has_figure, labels->at(index))) continue;
+        Labels series_labels = {{"rows", rows}, {"label_index", std::to_string(index)}};
+        if (index < status.label_names_size())
+          series_labels.push_back({"label", status.label_names(index)});
         metrics.add_series(name, help, std::invoke(get_figure, labels->at(index)),
-                           {{"rows", rows}, {"label_index", std::to_string(index)}});
+                           std::move(series_labels));
       }
     }
   };

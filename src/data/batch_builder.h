@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <vector>
 
@@ -57,6 +58,12 @@ class BatchBuilder {
     row_offsets_.push_back(key_count_);
   }
 
+  // Every row has as many labels. One of several may be NaN.
+  void finish_row(std::span<const float> labels, float weight) {
+    if (labels.size() > 1) all_labels_.insert(all_labels_.end(), labels.begin(), labels.end());
+    finish_row(std::isnan(labels.front()) ? 0 : labels.front(), weight);
+  }
+
   // Follows the finish_row of every row, or of none.
   void add_kept_text(std::string text) { kept_texts_.push_back(std::move(text)); }
 
@@ -80,13 +87,14 @@ class BatchBuilder {
     if (!values_.empty()) values_.resize(key_count_, 1);
     if (!weights_.empty()) weights_.resize(labels_.size(), 1);
     Status status = callback({labels_, row_offsets_, std::span(keys_).first(key_count_), values_,
-                              bad_row_count, weights_, fields_, kept_texts_});
+                              bad_row_count, weights_, fields_, kept_texts_, all_labels_});
     clear();
     return status;
   }
 
   void clear() {
     labels_.clear();
+    all_labels_.clear();
     row_offsets_.resize(1);
     values_.clear();
     weights_.clear();
@@ -98,6 +106,7 @@ class BatchBuilder {
  private:
   bool includes_fields_;
   std::vector<float> labels_;
+  std::vector<float> all_labels_;
   std::vector<uint32_t> row_offsets_ = {0};
   std::vector<uint64_t> keys_;  // The first key_count_ elements are in use.
   std::vector<float> values_;   // Ends at the last value other than 1.

@@ -95,6 +95,12 @@ class StreamConverter {
   bool is_stream_ended_ = false;
 };
 
+// Rows whose labels are ignored have a single one.
+pb::InputSchema make_stored_schema(pb::InputSchema schema, pb::LabelType label_type) {
+  if (label_type == pb::LABEL_IGNORED) schema.clear_further_label_columns();
+  return schema;
+}
+
 std::string make_converted_name(const pb::InputFile& file, const InputOptions& options) {
   const std::string identity = fmt::format(
       "{} {} {} {} {}", kBinaryVersion, static_cast<int>(options.label_type),
@@ -106,7 +112,10 @@ std::string make_converted_name(const pb::InputFile& file, const InputOptions& o
 
 Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string& output_path,
                                 const SchemaFinisher& finish_schema, bool keeps_bad_rows) {
-  ASSIGN_OR_RETURN(BinaryWriter writer, BinaryWriter::create(output_path, manifest.schema(), {}));
+  ASSIGN_OR_RETURN(
+      BinaryWriter writer,
+      BinaryWriter::create(output_path,
+                           make_stored_schema(manifest.schema(), manifest.label_type()), {}));
   FieldChecksums totals;
   const auto encode_chunk = [&](ChunkReader read_chunk) -> Result<base::Completion> {
     BlockEncoder encoder(keeps_bad_rows);
@@ -148,7 +157,8 @@ Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const
                  object_store::redact_location(file.location()));
     ASSIGN_OR_RETURN(
         BinaryWriter writer,
-        BinaryWriter::create(path, options.schema, object_store::redact_location(file.location())));
+        BinaryWriter::create(path, make_stored_schema(options.schema, options.label_type),
+                             object_store::redact_location(file.location())));
     RETURN_IF_ERROR(StreamConverter(file, header, options, writer).convert_rows(thread_count));
     RETURN_IF_ERROR(writer.finish());
   }

@@ -156,7 +156,7 @@ class MultiFileReader final : public ExampleReader {
   AnnouncedFiles announced_files_;
 };
 
-// Gives each non-click the weight of the non-clicks that it stands for.
+// Gives each row whose first label is 0 the weight of the non-clicks that it stands for.
 class NegativeWeightingReader final : public ExampleReader {
  public:
   NegativeWeightingReader(std::unique_ptr<ExampleReader> reader, double sampling_rate)
@@ -164,9 +164,12 @@ class NegativeWeightingReader final : public ExampleReader {
 
   Status read_range(uint64_t begin, uint64_t end, BatchCallback callback) override {
     return reader_->read_range(begin, end, [&](ExampleBatch batch) {
+      const std::span<const float> labels = batch.get_all_labels();
+      const size_t label_count = batch.get_label_count();
       weights_.resize(batch.get_row_count());
       for (size_t row = 0; row < weights_.size(); ++row) {
-        weights_[row] = batch.get_weight(row) * (batch.labels[row] == 0 ? negative_weight_ : 1);
+        weights_[row] =
+            batch.get_weight(row) * (labels[row * label_count] == 0 ? negative_weight_ : 1);
       }
       batch.weights = weights_;
       return callback(batch);

@@ -13,6 +13,7 @@
 #include "data/features/converted_types.h"
 #include "data/features/format_rules.h"
 #include "data/features/kept_cells.h"
+#include "data/features/label_columns.h"
 #include "data/features/schema_compatibility.h"
 #include "data/file_header.h"
 #include "data/file_reader.h"
@@ -507,6 +508,8 @@ Result<std::vector<Candidate>> resolve_candidates(InputOptions& options) {
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
   RETURN_IF_ERROR(resolve_schema(candidates, options));
+  if (options.model_schema && options.label_type != pb::LABEL_IGNORED)
+    RETURN_IF_ERROR(check_same_labels(*options.model_schema, options.schema));
   RETURN_IF_ERROR(apply_kept_columns(candidates, options));
   if (options.report_schema && options.is_read_by_workers && !options.model_schema &&
       !options.schema.is_declared()) {

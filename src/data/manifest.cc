@@ -103,10 +103,12 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest,
       totals.field_count = std::max(totals.field_count, field_index + 1);
     }
     for (size_t row = 0; row < batch.get_row_count(); ++row) {
-      const double weight = batch.get_weight(row);
-      totals.label_sum += weight * batch.labels[row];
-      totals.weight_sum += weight;
-      totals.grouping_test.add_label(batch.labels[row]);
+      if (const float label = batch.get_labels(row).front(); !std::isnan(label)) {
+        const double weight = batch.get_weight(row);
+        totals.label_sum += weight * label;
+        totals.weight_sum += weight;
+        totals.grouping_test.add_label(label);
+      }
       update_min_label_index_count(std::span(batch.keys.data() + batch.row_offsets[row],
                                              batch.keys.data() + batch.row_offsets[row + 1]),
                                    totals.min_label_index_count);
@@ -151,7 +153,8 @@ Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
       std::llround(row_count * manifest.position_count() / totals.position_count));
   manifest.set_mean_feature_count(totals.feature_count / row_count);
   if (totals.weight_sum == 0) {
-    return make_error(ErrorCode::kInvalidArgument, "all {} rows have the weight 0", row_count);
+    return make_error(ErrorCode::kInvalidArgument, "all {} rows have the weight 0{}", row_count,
+                      count_labels(manifest.schema()) > 1 ? " or lack the first label" : "");
   }
   manifest.set_mean_label(static_cast<double>(totals.label_sum) /
                           static_cast<double>(totals.weight_sum));
@@ -224,6 +227,11 @@ Status add_synthetic_spec(const InputOptions& options, pb::Manifest& manifest) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--cross, --weight-column and --negative-sampling-rate do not apply to {}",
                       location);
+  }
+  if (count_labels(schema) > 1 ||
+      (options.model_schema && options.label_type != pb::LABEL_IGNORED &&
+       count_labels(*options.model_schema) > 1)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has one label; expected several", location);
   }
   if (!options.kept_columns.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "{} has no column \"{}\"", location,

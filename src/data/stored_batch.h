@@ -18,15 +18,17 @@ class StoredBatch {
         bad_row_count_(batch.bad_row_count),
         weights_(batch.weights.begin(), batch.weights.end()),
         fields_(batch.fields.begin(), batch.fields.end()),
-        kept_texts_(batch.kept_texts.begin(), batch.kept_texts.end()) {}
+        kept_texts_(batch.kept_texts.begin(), batch.kept_texts.end()),
+        all_labels_(batch.all_labels.begin(), batch.all_labels.end()) {}
 
   ExampleBatch get_batch() const {
-    return {labels_, row_offsets_, keys_, values_, bad_row_count_, weights_, fields_, kept_texts_};
+    return {labels_,  row_offsets_, keys_,       values_,    bad_row_count_,
+            weights_, fields_,      kept_texts_, all_labels_};
   }
 
   size_t get_byte_count() const {
-    const size_t word_count =
-        labels_.size() + row_offsets_.size() + values_.size() + weights_.size() + fields_.size();
+    const size_t word_count = labels_.size() + row_offsets_.size() + values_.size() +
+                              weights_.size() + fields_.size() + all_labels_.size();
     return sizeof(*this) + keys_.size() * sizeof(uint64_t) + word_count * sizeof(uint32_t) +
            kept_texts_.size() * sizeof(std::string);
   }
@@ -37,6 +39,7 @@ class StoredBatch {
     const size_t first_row = std::min(begin, labels_.size());
     const size_t row_count = std::min(end, labels_.size()) - first_row;
     const uint32_t first_key = row_count == 0 ? 0 : row_offsets_[first_row];
+    const size_t label_count = get_batch().get_label_count();
     row_offsets.assign(1, 0);
     for (size_t row = 1; row <= row_count; ++row) {
       row_offsets.push_back(row_offsets_[first_row + row] - first_key);
@@ -48,7 +51,8 @@ class StoredBatch {
             static_cast<uint32_t>(end - begin - row_count),
             get_slice(weights_, first_row, row_count),
             get_slice(fields_, first_key, row_offsets.back()),
-            get_slice(kept_texts_, first_row, row_count)};
+            get_slice(kept_texts_, first_row, row_count),
+            get_slice(all_labels_, first_row * label_count, row_count * label_count)};
   }
 
  private:
@@ -66,6 +70,7 @@ class StoredBatch {
   std::vector<float> weights_;
   std::vector<uint32_t> fields_;
   std::vector<std::string> kept_texts_;
+  std::vector<float> all_labels_;
 };
 
 }  // namespace spotps::data

@@ -15,6 +15,7 @@ struct Record {
   uint64_t rank = 0;
   uint32_t bad_row_count = 0;
   std::vector<float> labels;
+  std::vector<float> all_labels;
   std::vector<uint32_t> row_offsets;
   std::vector<uint64_t> keys;
   std::vector<float> values;
@@ -64,6 +65,7 @@ const char* read_record(const char* cursor, Record& record) {
   record.rank = read_varint(cursor);
   record.bad_row_count = read_varint(cursor);
   read_array(cursor, record.labels);
+  read_array(cursor, record.all_labels);
   read_array(cursor, record.row_offsets);
   read_array(cursor, record.keys);
   read_array(cursor, record.values);
@@ -85,6 +87,7 @@ void PackedBatches::add_batch(uint64_t rank, const data::ExampleBatch& batch) {
   append_varint(rank, bytes_);
   append_varint(batch.bad_row_count, bytes_);
   append_array(batch.labels, bytes_);
+  append_array(batch.all_labels, bytes_);
   append_array(batch.labels.empty() ? std::span<const uint32_t>()
                                     : batch.row_offsets.subspan(1, batch.get_row_count() - 1),
                bytes_);
@@ -117,8 +120,15 @@ Status PackedBatches::read_batches(data::BatchCallback callback) const {
   std::ranges::stable_sort(starts, {}, [](const auto& start) { return start.first; });
   for (const auto& [rank, start] : starts) {
     read_record(start, record);
-    RETURN_IF_ERROR(callback({record.labels, record.row_offsets, record.keys, record.values,
-                              record.bad_row_count, record.weights, record.fields}));
+    RETURN_IF_ERROR(callback({record.labels,
+                              record.row_offsets,
+                              record.keys,
+                              record.values,
+                              record.bad_row_count,
+                              record.weights,
+                              record.fields,
+                              {},
+                              record.all_labels}));
   }
   return {};
 }

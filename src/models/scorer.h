@@ -20,8 +20,9 @@ class Scorer {
  public:
   virtual ~Scorer() = default;
 
-  // Appends one prediction for each row. row_ids is parallel to the features, and has their keys or
-  // whatever else look_up_rows takes. batch needs keys and fields only if Model::uses_fields.
+  // Appends a prediction for each label of each row. row_ids is parallel to the features, and has
+  // their keys or whatever else look_up_rows takes. batch needs keys and fields only if
+  // Model::uses_fields.
   virtual void predict(const data::ExampleBatch& batch, std::span<const uint64_t> row_ids,
                        RowLookup look_up_rows, std::vector<float>& predictions) const = 0;
 };

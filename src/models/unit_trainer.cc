@@ -7,9 +7,9 @@
 namespace spotps::models {
 
 void report_logits(Unit& unit, std::span<const float> logits, std::span<const float> labels,
-                   std::span<const float> weights) {
-  const auto get_probability = [&](size_t row) { return 1 / (1 + std::exp(-logits[row])); };
-  client::EncodedAccess::set_predictions(unit, get_probability, labels, weights);
+                   std::span<const float> weights, size_t label_count) {
+  const auto get_probability = [&](size_t index) { return 1 / (1 + std::exp(-logits[index])); };
+  client::EncodedAccess::set_predictions(unit, get_probability, labels, weights, label_count);
 }
 
 }  // namespace spotps::models

@@ -26,8 +26,9 @@ class UnitTrainer {
   virtual Result<UnitMetrics> update_unit(Unit& unit, const WorkerCores& cores) = 0;
 };
 
-// Adds the scores of binary labels to the job's progressive quality. weights may be empty.
+// Adds the scores of binary labels to the job's progressive quality. Each row has
+// label_count logits and labels. weights may be empty.
 void report_logits(Unit& unit, std::span<const float> logits, std::span<const float> labels,
-                   std::span<const float> weights);
+                   std::span<const float> weights, size_t label_count = 1);
 
 }  // namespace spotps::models

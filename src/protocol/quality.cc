@@ -162,11 +162,13 @@ void QualityAccumulator::add_row(std::span<const ScoredLabel> labels, const std:
     for (size_t index = 0; index < labels.size(); ++index)
       accumulators[index].add_label(labels[index]);
   };
+  ++row_count_;
   add_labels(resolution_.bin_count, labels_);
   if (slice != nullptr) add_labels(resolution_.slice_bin_count, slices_[*slice]);
 }
 
 void QualityAccumulator::add_message(const pb::Quality& message) {
+  row_count_ += message.row_count();
   add_messages(message.labels(), resolution_.bin_count, labels_);
   for (const pb::SliceQuality& slice : message.slices()) {
     add_messages(slice.labels(), resolution_.slice_bin_count, slices_[slice.value()]);
@@ -175,6 +177,7 @@ void QualityAccumulator::add_message(const pb::Quality& message) {
 
 pb::Quality QualityAccumulator::make_message() const {
   pb::Quality message;
+  message.set_row_count(row_count_);
   for (const LabelAccumulator& label : labels_) *message.add_labels() = label.make_message();
   for (const auto& [value, labels] : slices_) {
     pb::SliceQuality& slice = *message.add_slices();

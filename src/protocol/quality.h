@@ -100,6 +100,7 @@ class QualityAccumulator {
 
  private:
   QualityResolution resolution_;
+  uint64_t row_count_ = 0;
   Labels labels_;
   std::map<std::string, Labels> slices_;
 };

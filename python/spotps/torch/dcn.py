@@ -24,10 +24,13 @@ def make_linear(input_count: int, weights: NDArray[Any], biases: NDArray[Any]) -
 
 
 class DcnLayers(torch.nn.Module):
-    """Maps the fields' concatenated embeddings, [rows, width], to the logits, [rows]."""
+    """Maps the fields' concatenated embeddings, [rows, width], to the logits, [rows].
+
+    With several labels, the logits are [rows, labels].
+    """
 
     def __init__(self, layers: list[torch.nn.Linear], cross_layer_count: int,
-                 logit_offset: float) -> None:
+                 logit_offsets: list[float]) -> None:
         super().__init__()
         self.cross_layers = torch.nn.ModuleList(
             torch.nn.Sequential(*layers[2 * index:2 * index + 2])
@@ -35,18 +38,18 @@ class DcnLayers(torch.nn.Module):
         modules = [module for layer in layers[2 * cross_layer_count:]
                    for module in (layer, torch.nn.ReLU())]
         self.mlp = torch.nn.Sequential(*modules[:-1])
-        self.logit_offset = logit_offset
+        self.register_buffer("logit_offsets", torch.tensor(logit_offsets, dtype=torch.float32))
 
     def forward(self, inputs: torch.Tensor) -> torch.Tensor:
         states = inputs
         for layer in self.cross_layers:
             states = inputs * layer(states) + states
-        logits: torch.Tensor = self.mlp(states).squeeze(1) + self.logit_offset
-        return logits
+        logits: torch.Tensor = self.mlp(states) + self.logit_offsets
+        return logits.squeeze(1)
 
 
 class DcnNetwork(torch.nn.Module):
-    """Maps Examples to click probabilities. It has a copy of the model's weights.
+    """Maps Examples to each label's probability. It has a copy of the model's weights.
 
     embeddings[i] is the row of keys[i]. Any other key has an embedding of zeros.
     """
@@ -59,7 +62,9 @@ class DcnNetwork(torch.nn.Module):
         self.keys = model["embeddings"].keys
         self.embeddings = torch.nn.Parameter(torch.tensor(model["embeddings"].values))
         self.layers = DcnLayers([make_linear(*layer) for layer in layers],
-                                settings["cross_layer_count"], settings["logit_offset"])
+                                settings["cross_layer_count"],
+                                [settings["logit_offset"],
+                                 *settings.get("further_logit_offsets", [])])
 
     def forward(self, examples: Examples) -> torch.Tensor:
         return torch.sigmoid(self.layers(self.embed_examples(examples)))

@@ -38,9 +38,11 @@ struct EncodedAccess {
   static bool is_quality_sampled(const Unit& unit);
 
   // Reports the predictions of binary labels: all of a validation unit, and the sampled units'
-  // shares of a training run. get_probability takes a row's index. weights may be empty.
+  // shares of a training run. Each row has label_count labels, and get_probability takes an index
+  // of labels. weights may be empty.
   static void set_predictions(Unit& unit, absl::FunctionRef<float(size_t)> get_probability,
-                              std::span<const float> labels, std::span<const float> weights);
+                              std::span<const float> labels, std::span<const float> weights,
+                              size_t label_count);
 
   // See WorkerSession::require_observed_commits.
   static void require_observed_commits(const Unit& unit);

@@ -131,15 +131,20 @@ bool client::EncodedAccess::is_quality_sampled(const Unit& unit) {
 void client::EncodedAccess::set_predictions(Unit& unit,
                                             absl::FunctionRef<float(size_t)> get_probability,
                                             std::span<const float> labels,
-                                            std::span<const float> weights) {
+                                            std::span<const float> weights, size_t label_count) {
+  const size_t row_count = labels.size() / label_count;
+  std::vector<protocol::ScoredLabel> scored_labels(label_count);
   protocol::QualityAccumulator quality(protocol::kLoggedResolution);
   const std::span<const std::string> slices = unit.state_->slice_values;
   for (const size_t index : list_measured_units(unit, unit.state_->runtime->get_layout().info)) {
-    const size_t end_row = labels.size() * (index + 1) / unit.get_run_length();
-    for (size_t row = labels.size() * index / unit.get_run_length(); row < end_row; ++row) {
-      const protocol::ScoredLabel scored = protocol::score_binary_label(
-          get_probability(row), labels[row], weights.empty() ? 1 : weights[row]);
-      quality.add_row({&scored, 1}, slices.empty() ? nullptr : &slices[row]);
+    const size_t end_row = row_count * (index + 1) / unit.get_run_length();
+    for (size_t row = row_count * index / unit.get_run_length(); row < end_row; ++row) {
+      for (size_t label = 0; label < label_count; ++label) {
+        const size_t offset = row * label_count + label;
+        scored_labels[label] = protocol::score_binary_label(get_probability(offset), labels[offset],
+                                                            weights.empty() ? 1 : weights[row]);
+      }
+      quality.add_row(scored_labels, slices.empty() ? nullptr : &slices[row]);
     }
   }
   unit.state_->encoded_quality = quality.make_message().SerializeAsString();
@@ -331,7 +336,8 @@ Status Unit::set_loss(double loss_sum) {
   double label_sum = 0;
   for (size_t row = 0; row < examples.get_row_count(); ++row) {
     weight_sum += examples.weights[row];
-    label_sum += examples.weights[row] * examples.labels[row];
+    const float label = examples.labels[row * examples.label_count];
+    if (!std::isnan(label)) label_sum += examples.weights[row] * label;
   }
   // The job's means divide by the row count, so the weights are scaled to a mean of 1.
   const double scale = weight_sum > 0 ? examples.get_row_count() / weight_sum : 0;
@@ -348,23 +354,27 @@ Status Unit::set_predictions(std::span<const float> probabilities) {
     return {ErrorCode::kFailedPrecondition, "set_predictions requires the unit's examples"};
   }
   const Examples& examples = *state_->examples;
-  if (probabilities.size() != examples.get_row_count()) {
-    return make_error(ErrorCode::kInvalidArgument, "there are {} probabilities; expected {}",
-                      probabilities.size(), examples.get_row_count());
+  if (probabilities.size() != examples.labels.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "there are {} probabilities; expected {}, one for each label of each row",
+                      probabilities.size(), examples.labels.size());
   }
   double loss_sum = 0;
-  for (size_t row = 0; row < probabilities.size(); ++row) {
-    const float probability = probabilities[row];
-    const float label = examples.labels[row];
+  for (size_t index = 0; index < probabilities.size(); ++index) {
+    const size_t row = index / examples.label_count;
+    const float probability = probabilities[index];
+    const float label = examples.labels[index];
     if (!(probability >= 0 && probability <= 1) || label < 0 || label > 1) {
       return make_error(ErrorCode::kInvalidArgument,
                         "row {} has the probability {} and the label {}; expected values in [0, 1]",
                         row, probability, label);
     }
+    if (std::isnan(label)) continue;
     loss_sum += examples.weights[row] * protocol::compute_log_loss(probability, label);
   }
   client::EncodedAccess::set_predictions(
-      *this, [&](size_t row) { return probabilities[row]; }, examples.labels, examples.weights);
+      *this, [&](size_t index) { return probabilities[index]; }, examples.labels, examples.weights,
+      examples.label_count);
   return state_->metrics.has_loss == false ? set_loss(loss_sum) : Status();
 }
 

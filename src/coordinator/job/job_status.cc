@@ -34,6 +34,7 @@ void add_servers(const pb::ShardMap& map, pb::JobStatus& status) {
 }
 
 void add_quality(const protocol::JobState& state, pb::JobStatus& status) {
+  *status.mutable_label_names() = state.get_spec().label_names();
   const pb::ProgressiveQuality& progressive = state.get_progressive_quality();
   protocol::append_figures({&progressive.total()}, *status.mutable_progressive_quality());
   protocol::append_figures({&progressive.previous_period(), &progressive.current_period()},

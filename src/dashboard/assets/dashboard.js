@@ -133,15 +133,21 @@ function renderFigures(status) {
     formatCount(isFinal ? count / (counters.training_seconds || 1) : recentRate),
     `${formatCount(count)} ${name.toLowerCase()} ${isFinal ? `in ${formatSeconds(counters.training_seconds)}` : "so far"}`];
   const loss = isFinal ? totals.loss_sum / totals.example_count : status.recent_loss;
-  const quality = (isFinal ? status.progressive_quality : status.recent_quality)[0];
-  const lossDetail = quality?.auc ?
+  const qualities = isFinal ? status.progressive_quality : status.recent_quality;
+  const describeQuality = quality => quality?.auc ?
       `AUC ${quality.auc.toFixed(4)} · calibration ${quality.calibration.toFixed(3)}` :
       isFinal ? "of the whole job" : "of recent units";
+  const labelNames = status.label_names ?? [];
+  const labelFigures = labelNames.map((name, index) => [
+    `Log-loss of ${name}`, qualities[index]?.log_loss ? formatLoss(qualities[index].log_loss) : "–",
+    describeQuality(qualities[index])]);
+  const lossDetail = describeQuality(labelNames.length > 0 ? null : qualities[0]);
   const figures = [
     totals.example_count > 0 ?
         createRateFigure("Examples", status.examples_per_second, totals.example_count) :
         createRateFigure("Units", status.units_per_second, status.committed_unit_count),
     ["Training loss", loss ? formatLoss(loss) : "–", lossDetail],
+    ...labelFigures,
     ["Workers", formatInteger(status.worker_count),
       status.useful_worker_count ? `the job can use ${formatInteger(status.useful_worker_count)}` :
         `${formatInteger(status.partition_count)} partitions`],

@@ -1,6 +1,7 @@
 #include "data/binary/binary_reader.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "data/binary/binary_format.h"
 #include "data/binary/block_codec.h"
@@ -81,7 +82,7 @@ Result<pb::BinaryFooter> read_footer(const pb::InputFile& file, object_store::By
   ASSIGN_OR_RETURN(const std::string record, read_bytes(source, trailer_offset - size, size));
   pb::BinaryFooter footer;
   if (!parse_record(record, footer) || footer.pages().first_row() != 0 ||
-      !is_valid_index(footer.pages(), file)) {
+      !is_valid_index(footer.pages(), file) || count_labels(footer.schema()) > kMaxLabelCount) {
     return make_corruption_error(file, "footer", trailer_offset - size);
   }
   return footer;
@@ -110,7 +111,8 @@ class BinaryReader final : public FileReader {
   BinaryReader(OpenFile file, pb::BinaryFooter footer, std::vector<size_t> kept_indexes)
       : file_(std::move(file)),
         footer_(std::move(footer)),
-        decoder_(std::max(footer_.version(), 1U), file_.options, std::move(kept_indexes)) {
+        decoder_(std::max(footer_.version(), 1U), file_.options, std::move(kept_indexes),
+                 count_labels(footer_.schema())) {
     if (file_.options.includes_fields)
       field_indexes_ = map_stored_fields(footer_.schema(), file_.manifest.schema());
   }
@@ -196,6 +198,32 @@ class BinaryReader final : public FileReader {
     batch.fields = fields_;
   }
 
+  // Fills labels_ and all_labels_ up to the first row with an invalid label, and returns that
+  // label.
+  std::optional<float> convert_labels(const ExampleBatch& batch) {
+    const pb::LabelType label_type = file_.manifest.label_type();
+    std::optional<float> invalid_label;
+    all_labels_.clear();
+    for (const float number : batch.all_labels) {
+      const std::optional<float> label =
+          std::isnan(number) ? number : convert_label(number, label_type);
+      if (!label) {
+        invalid_label = number;
+        break;
+      }
+      all_labels_.push_back(*label);
+    }
+    labels_.clear();
+    for (const float number :
+         batch.labels.first(invalid_label ? all_labels_.size() / batch.get_label_count()
+                                          : batch.get_row_count())) {
+      const std::optional<float> label = convert_label(number, label_type);
+      if (!label) return number;
+      labels_.push_back(*label);
+    }
+    return invalid_label;
+  }
+
   // Delivers the rows from begin to end, or to the first with an invalid label or key, a bad row.
   // Returns their number. begin and end count from the start of the loaded block.
   Result<uint64_t> deliver_rows(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
@@ -203,12 +231,7 @@ class BinaryReader final : public FileReader {
     const uint64_t stored_count = decoder_.get_header().row_count;
     ExampleBatch batch =
         decoder_.get_rows(std::min(begin, stored_count), std::min(end, stored_count));
-    labels_.clear();
-    for (const float number : batch.labels) {
-      const std::optional<float> label = convert_label(number, file_.manifest.label_type());
-      if (!label) break;
-      labels_.push_back(*label);
-    }
+    const std::optional<float> invalid_label = convert_labels(batch);
     const size_t reserved_row = find_row_with_reserved_key(batch);
     if (reserved_row < labels_.size()) {
       labels_.resize(reserved_row);
@@ -226,8 +249,7 @@ class BinaryReader final : public FileReader {
         return make_error(ErrorCode::kInvalidArgument,
                           "{}: row {} has label {}; expected 0, 1 or -1 (raise --max-bad-rows to "
                           "skip malformed rows)",
-                          get_source_location(), block_first_row_ + end,
-                          batch.labels[labels_.size()]);
+                          get_source_location(), block_first_row_ + end, invalid_label.value_or(0));
       }
       batch = decoder_.get_rows(begin, end - 1);
     }
@@ -240,6 +262,8 @@ class BinaryReader final : public FileReader {
     }
     bad_row_budget -= batch.bad_row_count;
     batch.labels = labels_;
+    const bool has_all_labels = file_.manifest.label_type() != pb::LABEL_IGNORED;
+    batch.all_labels = std::span(all_labels_).first(has_all_labels ? batch.all_labels.size() : 0);
     renumber_fields(batch);
     RETURN_IF_ERROR(callback(batch));
     return end - begin;
@@ -300,6 +324,7 @@ class BinaryReader final : public FileReader {
   uint64_t block_first_row_ = 0;
   uint64_t block_end_row_ = 0;
   std::vector<float> labels_;
+  std::vector<float> all_labels_;
   std::vector<uint32_t> field_indexes_;  // From map_stored_fields.
   std::vector<uint32_t> fields_;
 };
@@ -321,6 +346,12 @@ uint64_t get_end_row(const pb::BinaryIndex& index) {
 
 Result<std::unique_ptr<FileReader>> open_binary_reader(OpenFile file) {
   ASSIGN_OR_RETURN(pb::BinaryFooter footer, read_footer(file.entry, *file.source));
+  if (file.manifest.label_type() != pb::LABEL_IGNORED) {
+    if (const Status status = check_same_labels(file.manifest.schema(), footer.schema());
+        !status.ok()) {
+      return make_error(status.code(), "{}: {}", file.get_redacted_location(), status.message());
+    }
+  }
   Result<std::vector<size_t>> kept_indexes =
       find_stored_columns(file.manifest.schema(), footer.schema());
   if (!kept_indexes.ok()) {

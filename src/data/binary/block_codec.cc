@@ -42,7 +42,7 @@ void BlockEncoder::add_batch(const ExampleBatch& batch) {
     if (!batch.fields.empty()) {
       fields_.insert(fields_.end(), batch.fields.begin() + begin, batch.fields.begin() + end);
     }
-    builder_.finish_row(batch.labels[row], batch.get_weight(row));
+    builder_.finish_row(batch.get_labels(row), batch.get_weight(row));
     if (!batch.kept_texts.empty()) {
       builder_.add_kept_text(batch.kept_texts[row]);
       text_size_ += batch.kept_texts[row].size();
@@ -94,7 +94,7 @@ void BlockEncoder::encode_block(const ExampleBatch& batch) {
   header.field_count = fields_.size();
   std::string payload;
   base::append_scalar(payload, header);
-  array_encoder_.append_array<float>(batch.labels, payload);
+  array_encoder_.append_array<float>(batch.get_all_labels(), payload);
   array_encoder_.append_array<uint32_t>(row_lengths, payload);
   array_encoder_.append_array<uint64_t>(dictionary, payload);
   array_encoder_.append_array<uint32_t>(codes, payload);
@@ -115,7 +115,7 @@ bool BlockDecoder::decode_block(std::string_view payload) {
   return take_header(payload) && header_.row_count <= kMaxBlockRowCount &&
          header_.key_count <= kMaxBlockKeyCount && header_.dictionary_size <= header_.key_count &&
          (header_.value_count == 0 || header_.value_count == header_.key_count) &&
-         array_decoder_.take_array(payload, header_.row_count, labels_) &&
+         take_labels(payload) &&
          array_decoder_.take_array(payload, header_.row_count, row_offsets_) &&
          array_decoder_.take_array(payload, header_.dictionary_size, dictionary_) &&
          array_decoder_.take_array(payload, header_.key_count, codes_) &&
@@ -129,6 +129,18 @@ bool BlockDecoder::take_header(std::string_view& payload) {
   if (payload.size() < size) return false;
   std::memcpy(&header_, payload.data(), size);
   payload.remove_prefix(size);
+  return true;
+}
+
+bool BlockDecoder::take_labels(std::string_view& payload) {
+  if (label_count_ == 1) return array_decoder_.take_array(payload, header_.row_count, labels_);
+  if (!array_decoder_.take_array(payload, header_.row_count * label_count_, all_labels_))
+    return false;
+  labels_.resize(header_.row_count);
+  for (size_t row = 0; row < labels_.size(); ++row) {
+    const float label = all_labels_[row * label_count_];
+    labels_[row] = std::isnan(label) ? 0 : label;
+  }
   return true;
 }
 
@@ -178,7 +190,8 @@ ExampleBatch BlockDecoder::get_rows(uint32_t begin, uint32_t end) {
           0,
           get_optional_range(weights_, begin, end - begin),
           get_optional_range(fields_, first_key, key_count),
-          get_optional_range(kept_texts_, begin, end - begin)};
+          get_optional_range(kept_texts_, begin, end - begin),
+          get_optional_range(all_labels_, begin * label_count_, (end - begin) * label_count_)};
 }
 
 bool BlockDecoder::convert_lengths_to_offsets() {

@@ -13,7 +13,8 @@
 // block = BlockHeader, labels, row lengths, dictionary, codes, values, weights, fields
 //         [, lengths of the kept texts, their bytes]
 //
-// Each but the last is an array of array_codec.h. The dictionary has the block's distinct keys in
+// Each but the last is an array of array_codec.h. Each row has as many labels as the file's schema.
+// The dictionary has the block's distinct keys in
 // order of first occurrence. A feature's code is 0 for the next unused dictionary entry, else 1 +
 // its index.
 namespace spotps::data {
@@ -61,8 +62,9 @@ class BlockDecoder {
  public:
   // kept_indexes selects cells of the stored kept texts; see find_stored_columns.
   explicit BlockDecoder(uint32_t version = kBinaryVersion, ReaderOptions options = {},
-                        std::vector<size_t> kept_indexes = {})
+                        std::vector<size_t> kept_indexes = {}, size_t label_count = 1)
       : version_(version),
+        label_count_(label_count),
         includes_fields_(options.includes_fields),
         kept_indexes_(std::move(kept_indexes)) {}
 
@@ -76,17 +78,20 @@ class BlockDecoder {
 
  private:
   bool take_header(std::string_view& payload);
+  bool take_labels(std::string_view& payload);
   bool take_weights_and_fields(std::string_view payload);
   bool take_kept_texts(std::string_view payload);
   bool convert_lengths_to_offsets();
   bool resolve_codes();
 
   uint32_t version_;
+  size_t label_count_;
   bool includes_fields_;
   std::vector<size_t> kept_indexes_;
   BlockHeader header_{};
   base::ArrayDecoder array_decoder_;
   std::vector<float> labels_;
+  std::vector<float> all_labels_;
   std::vector<uint32_t> row_offsets_;
   std::vector<uint64_t> dictionary_;
   std::vector<uint32_t> codes_;

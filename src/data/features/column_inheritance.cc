@@ -25,6 +25,7 @@ bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& 
   known_names.insert_all(schema.ignored_columns());
   known_names.insert_all(schema.unused_columns());
   known_names.insert(schema.label_column());
+  known_names.insert_all(schema.further_label_columns());
   known_names.insert(schema.weight_column());
   NameList names;
   for (const Column& column : make_feature_columns(source_schema)) {

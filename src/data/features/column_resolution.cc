@@ -159,9 +159,15 @@ class ColumnResolver {
   }
 
   Status resolve_label_column(const TableHeader& header) {
+    const NameSet names(header.layout.column_names());
     if (schema_.label_column().empty() && options_.model_schema &&
-        NameSet(header.layout.column_names()).contains(options_.model_schema->label_column())) {
+        names.contains(options_.model_schema->label_column())) {
       schema_.set_label_column(options_.model_schema->label_column());
+    }
+    // The name of one column may contain commas.
+    if (const std::string name = join_label_columns(schema_); names.contains(name)) {
+      schema_.set_label_column(name);
+      schema_.clear_further_label_columns();
     }
     if (!schema_.label_column().empty()) return {};
     ASSIGN_OR_RETURN(*schema_.mutable_label_column(), choose_label_column(header));
@@ -170,11 +176,14 @@ class ColumnResolver {
 
   Status check_label_column(const TableHeader& header) const {
     if (options_.label_type == pb::LABEL_IGNORED) return {};
-    const std::string& name = schema_.label_column();
-    if (!name.empty()) {
-      if (NameSet(header.layout.column_names()).contains(name)) return {};
-      return make_header_error(header,
-                               fmt::format("the label column {} is missing", quote_text(name)));
+    if (!schema_.label_column().empty()) {
+      const NameSet names(header.layout.column_names());
+      for (const std::string& name : list_label_columns(schema_)) {
+        if (names.contains(name)) continue;
+        return make_header_error(header,
+                                 fmt::format("the label column {} is missing", quote_text(name)));
+      }
+      return {};
     }
     const std::vector<Column> columns = make_columns(schema_, header.layout);
     if (schema_.format() == pb::FORMAT_CRITEO &&
@@ -188,7 +197,8 @@ class ColumnResolver {
   Status check_weight_column(const TableHeader& header) const {
     const std::string& name = schema_.weight_column();
     if (name.empty() || options_.is_scoring) return {};
-    if (equals_ignoring_case(name, schema_.label_column())) {
+    if (equals_ignoring_case(name, schema_.label_column()) ||
+        NameSet(schema_.further_label_columns()).contains(name)) {
       return make_column_error(
           header, fmt::format("--weight-column names {}, which is the label", quote_text(name)));
     }
@@ -199,11 +209,12 @@ class ColumnResolver {
 
   Status resolve_criteo_header(const TableHeader& header) {
     const NameList& names = header.layout.column_names();
-    if (names.empty()) return {};
+    if (names.empty()) return count_labels(schema_) > 1 ? check_label_column(header) : Status();
     if (!names_every_criteo_field(names, schema_)) RETURN_IF_ERROR(name_criteo_fields(header));
     if (find_label_candidates(names, schema_).size() > 1) {
       RETURN_IF_ERROR(resolve_label_column(header));
     }
+    RETURN_IF_ERROR(validate_label_columns(schema_));
     return check_label_column(header);
   }
 
@@ -235,6 +246,7 @@ class ColumnResolver {
 
   Status resolve_csv_columns() {
     RETURN_IF_ERROR(resolve_label_column(headers_.front()));
+    RETURN_IF_ERROR(validate_label_columns(schema_));
     for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_label_column(header));
     RETURN_IF_ERROR(check_feature_columns(headers_.front()));
     if (!options_.is_scoring || schema_.feature_columns().empty()) {
@@ -296,7 +308,7 @@ class ColumnResolver {
       known_names.insert_all(model_schema->optional_columns());
       known_names.insert(model_schema->weight_column());
     }
-    NameSet assigned_names;
+    NameSet assigned_names(schema_.further_label_columns());
     assigned_names.insert(schema_.label_column());
     assigned_names.insert(schema_.weight_column());
     for (const auto& [option, names] :
@@ -327,6 +339,7 @@ class ColumnResolver {
 
   Status add_new_columns() {
     NameSet known_names(schema_.ignored_columns());
+    known_names.insert_all(schema_.further_label_columns());
     known_names.insert_all(schema_.unused_columns());
     known_names.insert_all(schema_.feature_columns());
     known_names.insert_all(schema_.optional_columns());

@@ -16,8 +16,9 @@ void mark_unused_columns(std::span<const TableHeader> headers, InputOptions& opt
   if (!has_selection && !has_model) return;
   NameSet known_names =
       has_selection ? NameSet(schema.selected_columns()) : get_typed_names(schema);
-  for (const NameList* names : {&schema.feature_columns(), &schema.optional_columns(),
-                                &schema.ignored_columns(), &schema.unused_columns()}) {
+  for (const NameList* names :
+       {&schema.feature_columns(), &schema.optional_columns(), &schema.ignored_columns(),
+        &schema.unused_columns(), &schema.further_label_columns()}) {
     known_names.insert_all(*names);
   }
   for (const std::string& name : {schema.label_column(), schema.weight_column(), {}}) {

@@ -51,6 +51,14 @@ class ColumnTable {
   Column placeholder_;
 };
 
+void assign_further_labels(const pb::InputSchema& schema, ColumnTable& table) {
+  for (int index = 0; index < schema.further_label_columns_size(); ++index) {
+    Column& column = table.get_column(schema.further_label_columns(index));
+    column.type = ColumnType::kFurtherLabel;
+    column.field_index = index + 1;
+  }
+}
+
 void assign_criteo_field(int field, Column& column) {
   column.type =
       field <= kCriteoIntegerCount ? ColumnType::kCriteoInteger : ColumnType::kCriteoCategorical;
@@ -78,6 +86,7 @@ std::vector<Column> make_criteo_columns(const pb::InputSchema& schema,
     assign_criteo_field(field, table.get_column(field_names[field - 1]));
   }
   table.get_column(schema.weight_column()).type = ColumnType::kWeight;
+  assign_further_labels(schema, table);
   return table.take_columns();
 }
 
@@ -136,6 +145,7 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
       (!schema.label_column().empty() || schema.feature_columns().empty())) {
     table.get_column(label_names[0]).type = ColumnType::kLabel;
   }
+  assign_further_labels(schema, table);
   return table.take_columns();
 }
 

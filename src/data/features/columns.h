@@ -9,6 +9,7 @@
 #include "data/feature_keys.h"
 #include "data/features/cell_text.h"
 #include "data/features/column_names.h"
+#include "data/features/label_columns.h"
 #include "data/manifest.pb.h"
 
 // The role of each column of a table, according to a schema of format Criteo or CSV.
@@ -16,6 +17,7 @@ namespace spotps::data {
 
 enum class ColumnType {
   kLabel,
+  kFurtherLabel,
   kWeight,
   kIgnored,
   kCategorical,
@@ -29,7 +31,7 @@ struct Column {
   ColumnType type = ColumnType::kIgnored;
   uint64_t seed = 0;  // The Criteo field number, or the hash of the CSV column's lowercase name.
   std::string name;
-  uint32_t field_index = 0;
+  uint32_t field_index = 0;  // Of a label, its index among the labels.
   bool is_list = false;
   bool splits_numpy_arrays = false;  // Set with is_list, from reading version 3.
   // kNumeric. In an inferred column, text without digits is a category.
@@ -51,6 +53,7 @@ struct Column {
   std::string unused_separators = {};
   std::string table = {};  // In lowercase. If set, seed is its hash.
 
+  bool is_label() const { return type <= ColumnType::kFurtherLabel; }
   bool is_feature() const { return type > ColumnType::kIgnored; }
   bool has_value_checks() const { return integer_bit_count > 0 || !unused_separators.empty(); }
 };

@@ -54,6 +54,13 @@ void merge_given_schema(pb::InputSchema given_schema, pb::InputSchema& schema) {
   remove_elements(*given_schema.mutable_profiles(), has_known_name);
   remove_elements(*given_schema.mutable_column_tables(), has_known_name);
   if (!given_schema.headerless_columns().empty()) schema.clear_headerless_columns();
+  // A name with commas stays one name.
+  if (!given_schema.label_column().empty() &&
+      !equals_ignoring_case(join_label_columns(given_schema), schema.label_column())) {
+    copy_label_columns(given_schema, schema);
+  }
+  given_schema.clear_label_column();
+  given_schema.clear_further_label_columns();
   schema.clear_is_declared();
   schema.MergeFrom(given_schema);
 }

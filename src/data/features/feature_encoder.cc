@@ -168,6 +168,7 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
       reading_version_(schema.reading_version()),
       list_separator_(get_list_separator(schema)),
       has_decimal_comma_(schema.decimal_separator() == ","),
+      labels_(label_type == pb::LABEL_IGNORED ? 1 : count_labels(schema)),
       crossed_features_(columns_.size()) {
   for (size_t index = 0; index < columns_.size(); ++index) {
     Column& column = columns_[index];
@@ -227,7 +228,8 @@ Cell FeatureEncoder::convert_decimal(size_t column_index, const Cell& cell) cons
 }
 
 void FeatureEncoder::start_row() {
-  label_.reset();
+  labels_.front() = NAN;
+  if (labels_.size() > 1) std::ranges::fill(labels_, NAN);
   weight_.reset();
   for (const Cross& cross : crosses_) {
     for (const size_t index : cross.column_indexes) crossed_features_[index].clear();
@@ -250,13 +252,14 @@ Status FeatureEncoder::add_element(size_t column_index, const Cell& element,
 }
 
 [[gnu::noinline]] Status FeatureEncoder::finish_row(BatchBuilder& builder) {
-  if (!label_ && label_type_ != pb::LABEL_IGNORED) return make_label_error("", label_type_);
+  if (std::isnan(labels_.front()) && labels_.size() == 1 && label_type_ != pb::LABEL_IGNORED)
+    return make_label_error("", label_type_);
   if (!weight_ && has_weight_column_) {
     return make_number_error(*std::ranges::find(columns_, ColumnType::kWeight, &Column::type), "",
                              has_decimal_comma_);
   }
   for (const Cross& cross : crosses_) RETURN_IF_ERROR(add_cross(cross, builder));
-  builder.finish_row(label_.value_or(0), weight_.value_or(1));
+  builder.finish_row(labels_, weight_.value_or(1));
   return {};
 }
 
@@ -298,7 +301,7 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
                                                      BatchBuilder& builder, Status& error) {
   const Column& column = columns_[column_index];
   if (column.type == ColumnType::kLabel && (cell == "0" || cell == "1")) {
-    label_ = cell.front() - '0';
+    labels_.front() = cell.front() - '0';
   } else if (column.type == ColumnType::kCategorical && has_single_keys(column_index) &&
              !column.has_value_checks()) {
     const std::string_view text = get_category_text(column, cell, reading_version_);
@@ -326,7 +329,13 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
                                                        BatchBuilder& builder) {
   const auto visit_cells = [&](auto visit_cell) { visit_parts(row, separator, visit_cell); };
   const Result<size_t> cell_count = add_text_cells(visit_cells, builder);
-  if (cell_count.ok() && *cell_count == columns_.size() && finish_row(builder).ok()) return true;
+  // The parser skips a row of empty cells, which several labels would make valid.
+  const bool may_be_empty = labels_.size() > 1 && std::ranges::all_of(labels_, [](float label) {
+                              return std::isnan(label);
+                            });
+  if (cell_count.ok() && *cell_count == columns_.size() && !may_be_empty &&
+      finish_row(builder).ok())
+    return true;
   builder.discard_row();
   return false;
 }
@@ -392,7 +401,12 @@ void FeatureEncoder::add_features(size_t column_index, std::span<const Feature> 
     std::vector<Feature>& crossed_features = crossed_features_[column_index];
     crossed_features.insert(crossed_features.end(), features.begin(), features.end());
   } else if (!features.empty()) {
-    (column.type == ColumnType::kLabel ? label_ : weight_) = features.front().value;
+    const float value = features.front().value;
+    if (column.type == ColumnType::kWeight) {
+      weight_ = value;
+    } else {
+      labels_[column.type == ColumnType::kLabel ? 0 : column.field_index] = value;
+    }
   }
 }
 
@@ -451,17 +465,23 @@ Status FeatureEncoder::encode_number_text(const Column& column, std::string_view
                                           std::vector<Feature>& features) const {
   const std::optional<float> number = parse_cell_number(text, has_decimal_comma_);
   if (number && encode_number(column, *number, features)) return {};
-  if (column.type == ColumnType::kLabel) {
-    ASSIGN_OR_RETURN(const float label, parse_label(text, label_type_));
-    features.push_back({0, label});
-    return {};
-  }
+  if (column.is_label()) return encode_label_text(column, text, features);
   if (column.type != ColumnType::kWeight && is_missing_number(text)) return {};
   if (!column.is_inferred || !is_placeholder(text)) {
     return make_number_error(column, text, has_decimal_comma_);
   }
   features.push_back({make_text_key(column.seed, text), 1});
   return {};
+}
+
+Status FeatureEncoder::encode_label_text(const Column& column, std::string_view text,
+                                         std::vector<Feature>& features) const {
+  if (labels_.size() > 1 && is_missing_label(text)) return {};
+  const Result<float> label = parse_label(text, label_type_);
+  if (label.ok()) features.push_back({0, *label});
+  if (label.ok() || labels_.size() == 1) return label.status();
+  return make_error(ErrorCode::kInvalidArgument, "column {}: {}", quote_text(column.name),
+                    label.status().message());
 }
 
 // Returns false if column does not take number.
@@ -478,7 +498,7 @@ bool FeatureEncoder::encode_number(const Column& column, float number,
     feature = {make_hashed_key(column.seed), number};
   } else if (column.type == ColumnType::kWeight && number >= 0 && number <= kMaxFeatureValue) {
     feature = {0, number};
-  } else if (column.type == ColumnType::kLabel) {
+  } else if (column.is_label()) {
     if (const auto label = convert_label(number, label_type_)) feature = {0, *label};
   }
   if (feature) features.push_back(*feature);

@@ -72,7 +72,8 @@ class FeatureEncoder {
   // Adds a whole row, with one cell for each column.
   Status add_text_row(std::span<const std::string_view> cells, BatchBuilder& builder);
 
-  // As add_text_row, while splitting row. Returns false, and adds nothing, if row is malformed.
+  // As add_text_row, while splitting row. Returns false, and adds nothing, if row is malformed or
+  // has none of several labels.
   bool add_unquoted_row(std::string_view row, char separator, BatchBuilder& builder);
 
   // add_cell and add_element in two steps, for columnar input whose values repeat. The first two
@@ -107,6 +108,8 @@ class FeatureEncoder {
                      std::vector<Feature>& features) const;
   Status encode_number_text(const Column& column, std::string_view text,
                             std::vector<Feature>& features) const;
+  Status encode_label_text(const Column& column, std::string_view text,
+                           std::vector<Feature>& features) const;
   bool encode_number(const Column& column, float number, std::vector<Feature>& features) const;
   Status add_cross(const Cross& cross, BatchBuilder& builder);
 
@@ -123,7 +126,7 @@ class FeatureEncoder {
   bool has_weight_column_ = false;
 
   // The current row.
-  std::optional<float> label_;
+  std::vector<float> labels_;  // NaN until a cell sets it.
   std::optional<float> weight_;
   std::vector<std::vector<Feature>> crossed_features_;  // By column index.
   std::vector<Feature> features_;

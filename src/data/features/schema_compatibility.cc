@@ -55,7 +55,7 @@ std::map<std::string, std::set<std::string>> describe_options(const pb::InputSch
   std::map<std::string, std::set<std::string>> options = {
       {"--format", {is_text_format(schema.format()) ? get_format_name(schema.format()) : ""}},
       {"--columns", {convert_to_lowercase(absl::StrJoin(schema.headerless_columns(), ","))}},
-      {"--label-column", {convert_to_lowercase(schema.label_column())}},
+      {"--label-column", {convert_to_lowercase(join_label_columns(schema))}},
       {"--weight-column", {convert_to_lowercase(schema.weight_column())}},
       {"--negative-sampling-rate", {describe_rate(schema.negative_sampling_rate())}},
       {"--validation-negative-sampling-rate",
@@ -136,6 +136,7 @@ pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
   NameSet dropped_names(given_schema.ignored_columns());
   dropped_names.insert_all(given_schema.unused_columns());
   dropped_names.insert(given_schema.label_column());
+  dropped_names.insert_all(given_schema.further_label_columns());
   dropped_names.insert(given_schema.weight_column());
   const auto is_dropped = [&](const std::string& name) { return dropped_names.contains(name); };
   pb::InputSchema schema = model_schema;
@@ -155,7 +156,8 @@ pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
     return absl::c_any_of(cross.columns(), is_dropped);
   });
   if (is_dropped(schema.weight_column())) schema.clear_weight_column();
-  schema.clear_label_column();
+  // The input may name a single label otherwise.
+  if (count_labels(schema) == 1) schema.clear_label_column();
   schema.clear_ignored_columns();
   schema.clear_unused_columns();
   schema.clear_multiline_rows();
@@ -218,6 +220,7 @@ Status check_same_column_types(const pb::InputSchema& model_schema,
   optional_names.insert_all(input_schema.ignored_columns());
   optional_names.insert_all(input_schema.unused_columns());
   optional_names.insert(input_schema.label_column());
+  optional_names.insert_all(input_schema.further_label_columns());
   optional_names.insert(input_schema.weight_column());
   for (const Column& expected : make_feature_columns(model_schema)) {
     const std::optional<size_t> index = input.find_column(expected.name);
@@ -413,7 +416,13 @@ Status apply_binary_schema(const pb::InputSchema& binary_schema,
   key_options.clear_selected_columns();
   RETURN_IF_ERROR(check_same_options(key_options, binary_schema));
   pb::InputSchema& schema = options.schema;
-  if (options.model_schema) RETURN_IF_ERROR(check_same_keys(*options.model_schema, binary_schema));
+  if (options.model_schema) {
+    RETURN_IF_ERROR(check_same_keys(*options.model_schema, binary_schema));
+    if (options.label_type != pb::LABEL_IGNORED)
+      RETURN_IF_ERROR(check_same_labels(*options.model_schema, binary_schema));
+  }
+  if (!options.model_schema && count_labels(binary_schema) > 1)
+    copy_label_columns(binary_schema, schema);
   if (!options.is_scoring && is_text_format(binary_schema.format())) {
     RETURN_IF_ERROR(check_converted_columns(binary_schema, given_schema, options.model_schema));
     const pb::InputFormat format = schema.format();

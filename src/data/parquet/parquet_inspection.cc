@@ -22,7 +22,7 @@ NameSet get_named_columns(const pb::InputSchema& schema) {
   for (const NameList* list :
        {&schema.feature_columns(), &schema.optional_columns(), &schema.ignored_columns(),
         &schema.selected_columns(), &schema.categorical_columns(), &schema.numeric_columns(),
-        &schema.real_columns()}) {
+        &schema.real_columns(), &schema.further_label_columns()}) {
     names.insert_all(*list);
   }
   for (const pb::ColumnCross& cross : schema.crosses()) names.insert_all(cross.columns());

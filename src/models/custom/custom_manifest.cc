@@ -1,6 +1,7 @@
 #include "models/custom/custom_manifest.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "data/input_files.h"
@@ -19,8 +20,9 @@ Result<bool> has_real_labels(const pb::Manifest& manifest) {
   size_t real_label_count = 0;
   const auto count_labels = [&](const data::ExampleBatch& batch) {
     row_count += batch.get_row_count();
-    real_label_count += std::ranges::count_if(
-        batch.labels, [](float label) { return label != 0 && label != 1 && label != -1; });
+    real_label_count += std::ranges::count_if(batch.get_all_labels(), [](float label) {
+      return label != 0 && label != 1 && label != -1 && !std::isnan(label);
+    });
   };
   RETURN_IF_ERROR(read_probes(manifest, /*probe_count=*/32,
                               /*rows_per_probe=*/128, count_labels));

@@ -1,5 +1,7 @@
 #include "models/custom/examples_builder.h"
 
+#include "data/features/label_columns.h"
+
 namespace spotps::models {
 namespace {
 
@@ -13,13 +15,18 @@ void append_values(std::span<const Value> source, size_t count, Value default_va
 
 }  // namespace
 
+ExamplesBuilder::ExamplesBuilder(const pb::InputSchema& schema, uint32_t field_count)
+    : field_count_(field_count), label_count_(data::count_labels(schema)) {}
+
 void ExamplesBuilder::append_batch(const data::ExampleBatch& batch) {
   run_.bad_row_count += batch.bad_row_count;
   if (batch.get_row_count() == 0) return;
   Examples& examples = run_.examples;
   const size_t first_feature = examples.keys.size();
   SPOTPS_CHECK(batch.fields.size() == batch.keys.size());
-  examples.labels.insert(examples.labels.end(), batch.labels.begin(), batch.labels.end());
+  // A reader that ignores several labels gives none.
+  append_values(label_count_ == 1 ? batch.labels : batch.all_labels,
+                batch.get_row_count() * label_count_, 0.0F, examples.labels);
   append_values(batch.weights, batch.get_row_count(), 1.0F, examples.weights);
   for (const uint32_t offset : batch.row_offsets.subspan(1)) {
     examples.offsets.push_back(first_feature + offset);

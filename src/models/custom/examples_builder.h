@@ -15,10 +15,10 @@ struct CustomRun {
 // The builder of a custom model, whose prepared runs are CustomRun. Batches must have fields.
 class ExamplesBuilder final : public input::RunBuilder {
  public:
-  explicit ExamplesBuilder(uint32_t field_count) : field_count_(field_count) {}
+  ExamplesBuilder(const pb::InputSchema& schema, uint32_t field_count);
 
   void start_run(uint64_t /*expected_entry_count*/) override {
-    run_ = {{.field_count = field_count_}};
+    run_ = {{.field_count = field_count_, .label_count = label_count_}};
   }
   void append_batch(const data::ExampleBatch& batch) override;
   Result<input::PreparedRun> finish_run(input::UnitRange units) override;
@@ -28,6 +28,7 @@ class ExamplesBuilder final : public input::RunBuilder {
 
  private:
   uint32_t field_count_;
+  uint32_t label_count_;
   CustomRun run_;
   KeyIndexer indexer_;
 };

@@ -11,7 +11,8 @@ Network<Element>::Network(const Shape& shape, const NetworkWeights<Element>& wei
       layer_products_(weights.make_products()),
       layer_inputs_(shape.layers.size()),
       gates_(shape.cross_layer_count) {
-  for (const Layer& layer : shape.layers) max_width_ = std::max(max_width_, layer.input_count);
+  for (const Layer& layer : shape.layers)
+    max_width_ = std::max({max_width_, layer.input_count, layer.output_count});
 }
 
 template <typename Element>
@@ -54,9 +55,12 @@ std::span<const float> Network<Element>::compute_logits(std::span<const float> i
                    });
   }
   apply_layer(last_index);
-  const std::span logits(products, row_count_);
-  for (float& logit : logits) logit += load_value(*get_biases(last_index)) + shape_.logit_offset;
-  return logits;
+  const size_t label_count = shape_.get_label_count();
+  for (size_t label = 0; label < label_count; ++label) {
+    const float offset = load_value(get_biases(last_index)[label]) + shape_.logit_offsets[label];
+    for (size_t row = 0; row < row_count_; ++row) products[row * label_count + label] += offset;
+  }
+  return {products, row_count_ * label_count};
 }
 
 template <typename Element>
@@ -88,7 +92,7 @@ void Network<Element>::backpropagate(std::span<const float> logit_gradients,
     backpropagate_layer(index, parameter_gradients.data(), target, mode);
   };
 
-  convert_values(logit_gradients.data(), row_count_, output_gradients);
+  convert_values(logit_gradients.data(), logit_gradients.size(), output_gradients);
   for (size_t index = shape_.layers.size() - 1; index > shape_.get_first_mlp_index(); --index) {
     backpropagate_to(index, products, ProductMode::kAssign);
     visit_elements(1, layer_inputs_[index].size(),

@@ -16,7 +16,8 @@ class Network {
   // shape and weights must outlive it.
   Network(const Shape& shape, const NetworkWeights<Element>& weights);
 
-  // inputs has input_width values for each row. The result is valid until the next call.
+  // inputs has input_width values for each row. The result has a logit for each label of each row,
+  // and is valid until the next call.
   std::span<const float> compute_logits(std::span<const float> inputs);
 
   // Continues compute_logits, with the same parameters. Replaces input_gradients. The additions to

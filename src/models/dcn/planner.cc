@@ -147,6 +147,13 @@ Result<pb::DcnSettings> plan_network(const ShapeOptions& options, const pb::Mani
     }
     settings = *initial_settings;
   }
+  const int further_label_count = manifest.schema().further_label_columns_size();
+  if (initial_settings != nullptr && settings.further_logit_offsets_size() != further_label_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the input has {} labels; expected the {} of --init-model",
+                      1 + further_label_count, 1 + settings.further_logit_offsets_size());
+  }
+  settings.mutable_further_logit_offsets()->Resize(further_label_count, 0);
   settings.set_field_source(choose_field_source(manifest, initial_settings));
   RETURN_IF_ERROR(add_fields(manifest, settings));
   RETURN_IF_ERROR(validate_shape(settings));

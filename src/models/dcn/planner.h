@@ -13,8 +13,9 @@
 
 namespace spotps::models::dcn {
 
-// Returns the network for an input, without new value scales. initial_settings may be null.
-// Returns kInvalidArgument if the shape is impossible, or differs from the initial model's.
+// Returns the network for an input, without new value scales and logit offsets. initial_settings
+// may be null. Returns kInvalidArgument if the shape is impossible, or differs from the initial
+// model's.
 Result<pb::DcnSettings> plan_network(const ShapeOptions& options, const pb::Manifest& manifest,
                                      const pb::DcnSettings* initial_settings);
 

@@ -25,7 +25,7 @@ std::chrono::nanoseconds measure_pass_time(const Shape& shape, NetworkWeights<El
   const size_t row_count = make_onednn_weights<float>(shape)->get_batch_size();
   const size_t batch_size = weights.get_batch_size();
   const std::vector<float> parameters(shape.parameter_count);
-  const std::vector<float> logit_gradients(batch_size);
+  const std::vector<float> logit_gradients(batch_size * shape.get_label_count());
   std::vector<float> inputs(batch_size * shape.input_width);
   std::vector<float> parameter_gradients(shape.parameter_count);
   weights.load_parameters(parameters, {});

@@ -72,6 +72,8 @@ class DcnRunBuilder final : public input::RunBuilder {
         mapper_.map_batch(value_ranges_.clamp_batch(batch, clamped_values_), buffers_);
     collector_.append_batch(mapped_batch, *run_);
     run_->fields.insert(run_->fields.end(), mapped_batch.fields.begin(), mapped_batch.fields.end());
+    run_->all_labels.insert(run_->all_labels.end(), batch.all_labels.begin(),
+                            batch.all_labels.end());
   }
 
   Result<input::PreparedRun> finish_run(input::UnitRange units) override {
@@ -83,7 +85,8 @@ class DcnRunBuilder final : public input::RunBuilder {
     normalize_weights(workload_.training(), *run);
     constexpr size_t kBytesPerEntry = 12;  // Of a row, a feature and a key alike.
     const size_t entry_count = run->get_row_count() + run->fields.capacity() + run->keys.size();
-    return input::PreparedRun{run, entry_count * kBytesPerEntry,
+    return input::PreparedRun{run,
+                              entry_count * kBytesPerEntry + run->all_labels.size() * sizeof(float),
                               run->keys.size() > get_max_run_key_count(workload_.model())};
   }
 

@@ -14,9 +14,12 @@ namespace spotps::models::dcn {
 struct Run : UnitExamples {
   std::vector<uint32_t> fields;      // For each feature.
   std::vector<uint32_t> key_fields;  // For each key, the field of one of its features.
+  std::vector<float> all_labels;     // As in ExampleBatch.
   size_t repeated_key_count = 0;     // The keys that occur more than once come first.
   double weight_sum = 0;
   UnitMetrics metrics;  // Without the loss.
+
+  std::span<const float> get_all_labels() const { return all_labels.empty() ? labels : all_labels; }
 
   FeatureRows get_rows(size_t first_row, size_t row_count) const {
     return {std::span(row_offsets).subspan(first_row, row_count + 1), key_indexes.data(),

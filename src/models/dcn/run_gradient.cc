@@ -28,15 +28,21 @@ class BatchGradient {
     const std::span inputs(inputs_.data(), inputs_.size());
     pool_embeddings(shape_, rows, embeddings, inputs);
     const std::span<const float> logits = network_.compute_logits(inputs);
-    logit_gradients_.assign(padded_row_count, 0);
+    const size_t label_count = shape_.get_label_count();
+    const std::span<const float> labels = run.get_all_labels();
+    SPOTPS_CHECK(labels.size() == run_logits.size());
+    logit_gradients_.assign(padded_row_count * label_count, 0);
     double loss_sum = 0;
     for (size_t row = 0; row < row_count; ++row) {
-      const float logit = run_logits[first_row + row] = logits[row];
-      const float label = run.labels[first_row + row];
       const float weight = run.weights[first_row + row];
-      const float odds = std::exp(-std::abs(logit));  // Of the less likely label.
-      loss_sum += weight * (std::max(logit, 0.0F) - label * logit + std::log1p(odds));
-      logit_gradients_[row] = weight * ((logit > 0 ? 1 : odds) / (1 + odds) - label);
+      for (size_t index = row * label_count; index < (row + 1) * label_count; ++index) {
+        const float logit = run_logits[first_row * label_count + index] = logits[index];
+        const float label = labels[first_row * label_count + index];
+        if (std::isnan(label)) continue;
+        const float odds = std::exp(-std::abs(logit));  // Of the less likely label.
+        loss_sum += weight * (std::max(logit, 0.0F) - label * logit + std::log1p(odds));
+        logit_gradients_[index] = weight * ((logit > 0 ? 1 : odds) / (1 + odds) - label);
+      }
     }
     network_.backpropagate(logit_gradients_, parameter_gradients, inputs);
     add_embedding_gradients(shape_, rows, inputs, embedding_gradients);
@@ -83,7 +89,7 @@ class ParallelRunGradient final : public RunGradient {
         (run.get_row_count() + batch_size - 1) / batch_size, 1, parallelism.thread_count);
     while (tasks_.size() < task_count) tasks_.emplace_back(shape_, *weights_);
     weights_->load_parameters(model.parameters, parallelism);
-    logits_.resize(run.get_row_count());
+    logits_.resize(run.get_row_count() * shape_.get_label_count());
     const size_t repeated_value_count = run.repeated_key_count * shape_.embedding_dimension;
 
     std::atomic<size_t> next_row = 0;

@@ -24,8 +24,9 @@ struct RunSample {
   std::vector<float> input_gradients;
 };
 
-// Computes the gradient of a run's weighted log-loss sum. Its threads take batches of rows in turn,
-// so the last bits depend on their timing. Not thread-safe; reuses its memory.
+// Computes the gradient of a run's weighted log-loss sum, over the labels that its rows have. Its
+// threads take batches of rows in turn, so the last bits depend on their timing. Not thread-safe;
+// reuses its memory.
 class RunGradient {
  public:
   virtual ~RunGradient() = default;
@@ -35,7 +36,7 @@ class RunGradient {
                                   RunValues<float> gradients, base::Parallelism parallelism,
                                   RunSample* sample) = 0;
 
-  // Returns the logit of each row of the last run.
+  // Returns the logit of each label of each row of the last run.
   virtual std::span<const float> get_logits() const = 0;
 };
 

@@ -81,7 +81,9 @@ bool has_valid_scales(const pb::DcnSettings& settings) {
   const auto is_valid = [](float scale) { return scale > 0 && std::isfinite(scale); };
   return settings.scaled_keys_size() == settings.value_scales_size() &&
          std::ranges::all_of(settings.value_scales(), is_valid) &&
-         is_valid(settings.default_value_scale()) && std::isfinite(settings.logit_offset());
+         is_valid(settings.default_value_scale()) &&
+         std::ranges::all_of(Shape(settings).logit_offsets,
+                             [](float offset) { return std::isfinite(offset); });
 }
 
 bool has_matching_tables(const pb::ModelMetadata& metadata) {
@@ -104,10 +106,13 @@ Status check_stored_model(const pb::ModelMetadata& metadata) {
     return make_error(status.code(), "model.json is inconsistent: {}", status.message());
   }
   if (!has_valid_scales(settings) || !pb::FieldSource_IsValid(settings.field_source()) ||
-      !has_matching_tables(metadata)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "model.json is inconsistent: its tables, scales or field_source do not fit "
-                      "model_settings.dcn");
+      !has_matching_tables(metadata) ||
+      settings.further_logit_offsets_size() !=
+          metadata.input_schema().further_label_columns_size()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "model.json is inconsistent: its tables, labels, scales or field_source do not fit "
+        "model_settings.dcn");
   }
   return load_onednn();
 }

@@ -22,7 +22,9 @@ Shape::Shape(const pb::DcnSettings& settings)
     : embedding_dimension(settings.embedding_dimension()),
       input_width(count_fields(settings) * embedding_dimension),
       cross_layer_count(settings.cross_layer_count()),
-      logit_offset(settings.logit_offset()) {
+      logit_offsets({settings.logit_offset()}) {
+  logit_offsets.insert(logit_offsets.end(), settings.further_logit_offsets().begin(),
+                       settings.further_logit_offsets().end());
   const auto allocate_values = [this](size_t count) {
     return std::exchange(parameter_count,
                          parameter_count + base::round_up(count, kAlignedValueCount));
@@ -40,7 +42,7 @@ Shape::Shape(const pb::DcnSettings& settings)
   for (const uint32_t unit_count : settings.hidden_unit_counts()) {
     add_layer(unit_count, /*has_bias=*/true);
   }
-  add_layer(1, /*has_bias=*/true);
+  add_layer(get_label_count(), /*has_bias=*/true);
 }
 
 uint64_t count_fields(const pb::DcnSettings& settings) {

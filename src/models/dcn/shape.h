@@ -28,17 +28,18 @@ struct Layer {
 //
 //   x[i + 1] = x[0] * layers[2i + 1](layers[2i](x[i])) + x[i]    for i < cross_layer_count
 //
-// The other layers are an MLP with ReLU, whose one output plus logit_offset is the logit.
+// The other layers are an MLP with ReLU, whose outputs plus logit_offsets are the labels' logits.
 struct Shape {
   // Requires valid settings.
   explicit Shape(const pb::DcnSettings& settings);
 
+  size_t get_label_count() const { return logit_offsets.size(); }
   size_t get_first_mlp_index() const { return 2 * cross_layer_count; }
 
   size_t embedding_dimension;
   size_t input_width;
   size_t cross_layer_count;
-  float logit_offset;
+  std::vector<float> logit_offsets;
   std::vector<Layer> layers;
   size_t parameter_count = 0;  // Includes the padding that aligns each matrix and bias.
 };

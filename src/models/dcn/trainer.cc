@@ -89,7 +89,8 @@ class Trainer final : public UnitTrainer {
     RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(
         pulls[kModelTable],
         has_admission_ ? append_counts(run, embedding_gradients) : embedding_gradients)));
-    report_logits(unit, gradient_->get_logits(), run.labels, run.weights);
+    report_logits(unit, gradient_->get_logits(), run.get_all_labels(), run.weights,
+                  shape_.get_label_count());
     UnitMetrics metrics = run.metrics;
     if (run.weight_sum > 0) metrics.loss_sum = loss_sum / run.weight_sum * run.get_row_count();
     return metrics;

@@ -150,6 +150,7 @@ NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema,
   for (const std::string& name : {schema.label_column(), schema.weight_column(), {}})
     unused_names_.insert(name);
   unused_names_.insert_all(schema.unused_columns());
+  unused_names_.insert_all(schema.further_label_columns());
   const bool has_criteo_names = format_ == pb::FORMAT_CRITEO && !schema.feature_columns().empty();
   if (has_criteo_names) {
     column_names_.assign(schema.feature_columns().begin(), schema.feature_columns().end());

@@ -22,7 +22,8 @@ uint32_t count_fields(const pb::ModelMetadata& metadata) {
 class Featurizer::Model {
  public:
   explicit Model(const models::StoredModel& model)
-      : field_count_(count_fields(model.get_metadata())),
+      : schema_(model.get_metadata().input_schema()),
+        field_count_(count_fields(model.get_metadata())),
         // The names of LIBSVM's features have a field only if the input was libffm.
         encoders_(
             {model.get_metadata().input_schema(), [this](uint64_t key) { return has_key(key); }},
@@ -35,7 +36,7 @@ class Featurizer::Model {
   const models::NamedRowEncoder& get_encoder() const { return encoders_.get_encoder(); }
 
   Result<Examples> encode_rows(std::span<const Row> rows) {
-    models::ExamplesBuilder builder(field_count_);
+    models::ExamplesBuilder builder(schema_, field_count_);
     builder.start_run(/*expected_entry_count=*/0);
     std::vector<uint32_t> zero_fields;
     RETURN_IF_ERROR(encoders_.encode_rows(rows, [&](data::ExampleBatch batch) {
@@ -54,6 +55,7 @@ class Featurizer::Model {
     return std::ranges::any_of(tables_, [key](const auto& table) { return table->has_key(key); });
   }
 
+  const pb::InputSchema schema_;
   const uint32_t field_count_;
   std::vector<std::shared_ptr<const models::TableIndex>> tables_;
   models::RowEncoderPool encoders_;

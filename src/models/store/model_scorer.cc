@@ -4,6 +4,7 @@
 #include <charconv>
 #include <numeric>
 
+#include "data/features/label_columns.h"
 #include "data/parallel_scan.h"
 #include "models/model.h"
 
@@ -45,6 +46,7 @@ void append_prediction_lines(const pb::InputSchema& schema, size_t label_count,
 
 ModelScorer::ModelScorer(const StoredModel& model)
     : settings_(model.get_metadata().model_settings()),
+      label_count_(data::count_labels(model.get_metadata().input_schema())),
       value_ranges_(settings_.value_ranges()),
       index_(model.get_index(kModelTable)),
       scorer_(get_model(settings_.kind()).make_scorer(settings_, read_dense_rows(model))) {}
@@ -65,7 +67,7 @@ Status ModelScorer::write_predictions(const pb::Manifest& manifest, TextSink sin
   const auto append_lines = [&](const data::ExampleBatch& batch, std::string& text) {
     std::vector<float> predictions;
     predict_batch(batch, predictions);
-    append_prediction_lines(manifest.schema(), 1, batch, predictions, text);
+    append_prediction_lines(manifest.schema(), label_count_, batch, predictions, text);
   };
   return data::scan_rows<std::string>(
              manifest, append_lines, [&](std::string& text) { return sink(text); },

@@ -37,7 +37,7 @@ class ModelScorer {
 
   bool uses_fields() const;
 
-  // Appends one prediction for each row.
+  // Appends a prediction for each label of each row.
   void predict_batch(const data::ExampleBatch& batch, std::vector<float>& predictions) const;
 
   // Passes one line for each row of the input to sink, in order; "nan" for a skipped bad row.
@@ -46,6 +46,7 @@ class ModelScorer {
 
  private:
   pb::ModelSettings settings_;
+  size_t label_count_;
   ValueRanges value_ranges_;
   std::shared_ptr<const TableIndex> index_;
   std::unique_ptr<const Scorer> scorer_;

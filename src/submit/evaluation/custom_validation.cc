@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "data/features/label_columns.h"
 #include "data/input_files.h"
 #include "data/parallel_scan.h"
 #include "models/custom/custom_manifest.h"
@@ -25,6 +26,8 @@ Status check_validation_rows(const pb::Manifest& manifest) {
   if (manifest.schema().kept_columns().empty()) return data::check_rows(manifest);
   using Values = std::set<std::string>;
   Values values;
+  const size_t max_value_count =
+      protocol::kMaxJobSliceCount / data::count_labels(manifest.schema());
   const auto add_batch = [](const data::ExampleBatch& batch, Values& chunk) {
     chunk.insert(batch.kept_texts.begin(), batch.kept_texts.end());
   };
@@ -33,12 +36,11 @@ Status check_validation_rows(const pb::Manifest& manifest) {
     const auto is_short = [](const std::string& value) {
       return value.size() <= protocol::kMaxJobSliceValueSize;
     };
-    if (values.size() <= protocol::kMaxJobSliceCount && std::ranges::all_of(values, is_short))
-      return {};
+    if (values.size() <= max_value_count && std::ranges::all_of(values, is_short)) return {};
     return make_error(ErrorCode::kInvalidArgument,
                       "--slice-by is {}; with --model custom, expected a column with at most {} "
                       "values of at most {} bytes",
-                      manifest.schema().kept_columns(0), protocol::kMaxJobSliceCount,
+                      manifest.schema().kept_columns(0), max_value_count,
                       protocol::kMaxJobSliceValueSize);
   };
   return data::scan_rows<Values>(manifest, add_batch, add_chunk).status();
@@ -103,7 +105,7 @@ protocol::Json describe_custom_quality(const pb::Workload& workload,
   protocol::Json fields = {
       {"example_count", sums.example_count()}, {"mean_label", mean_label}, {"loss", loss}};
   const pb::Quality& message = totals.quality();
-  if (!message.labels().empty() && message.labels(0).example_count() == sums.example_count()) {
+  if (!message.labels().empty() && message.row_count() == sums.example_count()) {
     protocol::QualityAccumulator quality(protocol::kLoggedResolution);
     quality.add_message(message);
     fields.update(
@@ -116,7 +118,8 @@ protocol::Json describe_custom_quality(const pb::Workload& workload,
         "the report has no AUC and no slices: not every validation unit has called "
         "set_predictions");
   }
-  if (workload.manifest().label_type() == pb::LABEL_BINARY) {
+  if (workload.manifest().label_type() == pb::LABEL_BINARY &&
+      data::count_labels(workload.manifest().schema()) == 1) {
     fields["log_loss"] = loss;
     fields["base_log_loss"] = compute_entropy(mean_label);
     fields["auc"] = nullptr;

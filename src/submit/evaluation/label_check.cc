@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "data/features/label_columns.h"
 #include "models/model.h"
 #include "submit/planning/sampled_rows.h"
 
@@ -50,7 +51,7 @@ double LabelAgreement::compute_curvature() const {
   return score_square_sum_ * (has_real_labels ? 1 : mean_label_ * (1 - mean_label_));
 }
 
-Result<LabelAgreement> measure_label_agreement(
+Result<std::vector<LabelAgreement>> measure_label_agreements(
     const pb::Workload& workload, uint32_t shard_count,
     absl::FunctionRef<Result<ModelSubset>(const KeySet&)> get_initial_model) {
   constexpr double kMinorityRowCount = 1024;
@@ -64,22 +65,32 @@ Result<LabelAgreement> measure_label_agreement(
   ASSIGN_OR_RETURN(const TrainingSample sample,
                    read_training_sample(workload, shard_count, probe_count));
   ASSIGN_OR_RETURN(const ModelSubset model, get_initial_model(sample.keys));
-  std::vector<float> predictions;
-  std::vector<float> labels;
-  std::vector<float> weights;
-  sample.score_batches(model, [&](const data::ExampleBatch& batch, auto batch_predictions) {
-    for (size_t row = 0; row < batch.get_row_count(); ++row) {
-      predictions.push_back(batch_predictions[row]);
-      labels.push_back(batch.labels[row]);
-      weights.push_back(batch.get_weight(row));
+  struct LabelRows {
+    std::vector<float> predictions;
+    std::vector<float> labels;
+    std::vector<float> weights;
+  };
+  std::vector<LabelRows> rows_by_label(data::count_labels(manifest.schema()));
+  sample.score_batches(model, [&](const data::ExampleBatch& batch, auto predictions) {
+    const std::span<const float> labels = batch.get_all_labels();
+    for (size_t index = 0; index < labels.size(); ++index) {
+      if (std::isnan(labels[index])) continue;
+      LabelRows& rows = rows_by_label[index % rows_by_label.size()];
+      rows.predictions.push_back(predictions[index]);
+      rows.labels.push_back(labels[index]);
+      rows.weights.push_back(batch.get_weight(index / rows_by_label.size()));
     }
   });
-  weights = cap_weights(labels, weights);
-  LabelAgreement agreement(workload.model().kind());
-  for (size_t row = 0; row < labels.size(); ++row) {
-    if (weights[row] > 0) agreement.add_example(predictions[row], labels[row], weights[row]);
+  std::vector<LabelAgreement> agreements;
+  for (const LabelRows& rows : rows_by_label) {
+    const std::vector<float> weights = cap_weights(rows.labels, rows.weights);
+    LabelAgreement& agreement = agreements.emplace_back(workload.model().kind());
+    for (size_t row = 0; row < rows.labels.size(); ++row) {
+      if (weights[row] > 0)
+        agreement.add_example(rows.predictions[row], rows.labels[row], weights[row]);
+    }
   }
-  return agreement;
+  return agreements;
 }
 
 }  // namespace spotps::submit

@@ -38,7 +38,8 @@ class LabelAgreement {
 
 // Scores a sample of the job's input with the model that get_initial_model returns for its keys.
 // The weights count, since they may carry the signal, but are capped so that a few hide nothing.
-Result<LabelAgreement> measure_label_agreement(
+// Returns an element for each label.
+Result<std::vector<LabelAgreement>> measure_label_agreements(
     const pb::Workload& workload, uint32_t shard_count,
     absl::FunctionRef<Result<ModelSubset>(const KeySet&)> get_initial_model);
 

@@ -22,7 +22,8 @@ class ModelSubset {
   // Takes the values of kDenseTable in key order, if the model has it. Required for predictions.
   void set_dense_rows(std::span<const float> dense_rows);
 
-  // Appends one prediction for each row. The keys of batch are results of KeySet::find_indexes.
+  // Appends a prediction for each label of each row. The keys of batch are results of
+  // KeySet::find_indexes.
   void predict_batch(const data::ExampleBatch& batch, std::vector<float>& predictions) const;
 
  private:

@@ -1,14 +1,16 @@
 #include "submit/evaluation/quality_gate.h"
 
+#include <absl/algorithm/container.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
-#include <numeric>
 
 #include "models/model.h"
 #include "models/training/normalization.h"
 #include "object_store/byte_source.h"
+#include "protocol/weighted_metrics.h"
 #include "submit/evaluation/custom_validation.h"
+#include "submit/evaluation/label_names.h"
 #include "submit/evaluation/training_sample.h"
 #include "submit/evaluation/validation.h"
 #include "submit/evaluation/validation_copy.h"
@@ -28,9 +30,13 @@ struct SampleTotals {
   double label_sum = 0;
   bool has_weights = false;
 
-  void add_batch(const data::ExampleBatch& batch) {
-    row_count += static_cast<double>(batch.get_row_count());
-    label_sum = std::accumulate(batch.labels.begin(), batch.labels.end(), label_sum);
+  void add_batch(const data::ExampleBatch& batch, size_t label_index) {
+    for (size_t row = 0; row < batch.get_row_count(); ++row) {
+      const float label = batch.get_labels(row)[label_index];
+      if (std::isnan(label)) continue;
+      ++row_count;
+      label_sum += label;
+    }
     has_weights |= !batch.weights.empty();
   }
 
@@ -90,27 +96,21 @@ std::string describe_missing_evidence(const LossComparison& comparison, std::str
       comparison.baseline_loss, baseline, comparison.margin);
 }
 
-// Returns the first of these fields that is a number, or else NaN.
-double find_number(const protocol::Json& json, std::initializer_list<const char*> names) {
-  for (const char* name : names) {
-    if (json.contains(name) && json.at(name).is_number()) return json.at(name).get<double>();
-  }
-  return NAN;
-}
-
 // A figure that could not be measured violates its limit.
-std::string find_violated_limit(const QualityLimits& limits, const protocol::Json& validation) {
+std::string find_violated_limit(const QualityLimits& limits, const protocol::Json& validation,
+                                const LabelNames& labels) {
   const double loss =
       find_number(validation, {"validation_log_loss", "validation_rmse", "validation_loss"});
   if (limits.max_validation_loss && !(loss <= *limits.max_validation_loss)) {
     return fmt::format("the validation loss is {:.5g}; --max-validation-loss is {}", loss,
                        *limits.max_validation_loss);
   }
-  const double calibration = find_number(validation, {"validation_calibration"});
-  if (limits.max_calibration_error &&
-      !(std::abs(calibration - 1) <= *limits.max_calibration_error)) {
-    return fmt::format("predicted over actual clicks is {:.4f}; --max-calibration-error is {}",
-                       calibration, *limits.max_calibration_error);
+  for (size_t index = 0; limits.max_calibration_error && index < labels.get_count(); ++index) {
+    const double calibration = labels.find_figure(validation, index, "calibration");
+    if (std::abs(calibration - 1) <= *limits.max_calibration_error) continue;
+    return labels.add_name(
+        index, fmt::format("predicted over actual clicks is {:.4f}; --max-calibration-error is {}",
+                           calibration, *limits.max_calibration_error));
   }
   return "";
 }
@@ -119,7 +119,7 @@ class QualityGate {
  public:
   QualityGate(const RunOptions& options, const pb::JobReply& job, const pb::Workload& workload,
               const pb::JobStatus& status)
-      : options_(options), job_(job), workload_(workload), status_(status) {}
+      : options_(options), job_(job), workload_(workload), status_(status), labels_(workload) {}
 
   Evaluation evaluate_custom_model() const {
     Evaluation evaluation{
@@ -134,11 +134,13 @@ class QualityGate {
           "set_predictions, set_loss or set_metrics in those units (in C++, a loss_sum of 0 "
           "requires has_loss), or "
           "omit --validation";
-    } else if (validation.contains("validation_base_log_loss")) {
-      const LossComparison comparison = compare_mean_log_losses(
-          validation.at("validation_example_count"), validation.at("validation_log_loss"),
-          validation.at("validation_base_log_loss"));
-      evaluation.rejection_reason = describe_excess_loss(comparison, "validation", workload_);
+    }
+    for (size_t index = 0; index < labels_.get_count(); ++index) {
+      if (const std::optional<LossComparison> comparison =
+              compare_custom_label(validation, index)) {
+        labels_.keep_first_reason(index, describe_excess_loss(*comparison, "validation", workload_),
+                                  evaluation.rejection_reason);
+      }
     }
     if (!validation.empty() && job_.spec().validates_init_model())
       add_custom_regression(evaluation);
@@ -147,8 +149,8 @@ class QualityGate {
 
   Result<Evaluation> evaluate_predictive_model(ValidationPrefetch& prefetch) const {
     Evaluation evaluation;
-    bool needs_training_rows = true;
-    bool needs_label_check = true;
+    std::vector<bool> needs_training_rows(labels_.get_count(), true);
+    std::vector<bool> needs_label_check(labels_.get_count(), true);
     if (!options_.validation_paths.empty()) {
       Result<ValidationInput> input = prefetch.take_input();
       Result<QualityMetrics> metrics =
@@ -162,37 +164,51 @@ class QualityGate {
         metrics = score_validation_rows(*input);
       }
       RETURN_IF_ERROR(name_option("--validation", metrics.status()));
-      const LossComparison comparison = metrics->get_losses().compare_with_constant();
-      evaluation = {
-          add_name_prefix("validation_", metrics->convert_to_json(workload_.manifest().schema())),
-          describe_excess_loss(comparison, "validation", workload_),
-          describe_missing_evidence(comparison, "validation", "a constant")};
-      if (!input->initial_model_location.empty()) {
-        add_regression(metrics->get_losses(), input->initial_model_location, evaluation);
-        // The validation rows may show that the initial model is the one that is wrong.
-        const LossComparison change = metrics->get_losses().compare_with_initial_model(0);
-        needs_label_check =
-            change.baseline_loss < comparison.baseline_loss && !change.is_significantly_better();
+      evaluation.validation =
+          add_name_prefix("validation_", metrics->convert_to_json(workload_.manifest().schema()));
+      for (size_t index = 0; index < labels_.get_count(); ++index) {
+        const LossAccumulator& losses = metrics->get_losses()[index];
+        const LossComparison comparison = losses.compare_with_constant();
+        if (comparison.row_count == 0) continue;
+        labels_.keep_first_reason(index, describe_excess_loss(comparison, "validation", workload_),
+                                  evaluation.rejection_reason);
+        labels_.keep_first_reason(index,
+                                  describe_missing_evidence(comparison, "validation", "a constant"),
+                                  evaluation.missing_evidence);
+        if (!input->initial_model_location.empty()) {
+          add_regression(index, losses, input->initial_model_location, evaluation);
+          // The validation rows may show that the initial model is the one that is wrong.
+          const LossComparison change = losses.compare_with_initial_model(0);
+          needs_label_check[index] =
+              change.baseline_loss < comparison.baseline_loss && !change.is_significantly_better();
+        }
+        // If the model looks worse on too few rows to be sure, the training rows decide.
+        needs_training_rows[index] = comparison.loss > comparison.baseline_loss;
       }
-      // If the model looks worse on too few rows to be sure, the training rows decide.
-      needs_training_rows = comparison.loss > comparison.baseline_loss;
     }
-    if (needs_label_check) {
-      ASSIGN_OR_RETURN(const std::string reason, check_labels(prefetch));
+    if (absl::c_linear_search(needs_label_check, true)) {
+      ASSIGN_OR_RETURN(const std::string reason, check_labels(prefetch, needs_label_check));
       if (!reason.empty()) evaluation.rejection_reason = reason;
     }
-    if (!needs_training_rows || !evaluation.rejection_reason.empty()) return evaluation;
-    ASSIGN_OR_RETURN(const LossComparison comparison, compare_on_training_rows());
-    evaluation.rejection_reason = describe_excess_loss(comparison, "of its training", workload_);
-    // A lower loss is no chance on the rows that the model was fitted to.
-    if (evaluation.missing_evidence.empty() && comparison.loss > comparison.baseline_loss) {
-      evaluation.missing_evidence = describe_missing_evidence(comparison, "training", "a constant");
+    for (size_t index = 0; index < labels_.get_count() && evaluation.rejection_reason.empty();
+         ++index) {
+      if (!needs_training_rows[index]) continue;
+      ASSIGN_OR_RETURN(const LossComparison comparison, compare_on_training_rows(index));
+      evaluation.rejection_reason =
+          labels_.add_name(index, describe_excess_loss(comparison, "of its training", workload_));
+      // A lower loss is no chance on the rows that the model was fitted to.
+      if (comparison.loss > comparison.baseline_loss) {
+        labels_.keep_first_reason(index,
+                                  describe_missing_evidence(comparison, "training", "a constant"),
+                                  evaluation.missing_evidence);
+      }
     }
     return evaluation;
   }
 
   // A log that has lost all its clicks gives a model that is no worse than the constant 0.
   std::string describe_constant_label() const {
+    if (labels_.get_count() > 1) return describe_constant_measured_label();
     const pb::UnitMetrics& totals = status_.totals();
     const uint64_t row_count = totals.example_count() / workload_.layout().epoch_count();
     const double mean_label =
@@ -216,75 +232,123 @@ class QualityGate {
   }
 
  private:
-  void add_regression(const LossAccumulator& losses, const std::string& initial_model,
+  // The job's totals have only the first label, and not its missing rows.
+  std::string describe_constant_measured_label() const {
+    std::string reason;
+    for (int index = 0; index < status_.progressive_quality_size(); ++index) {
+      const pb::QualityFigures& figures = status_.progressive_quality(index);
+      const uint64_t row_count = figures.example_count() / workload_.layout().epoch_count();
+      if (figures.example_count() == 0) {
+        labels_.keep_first_reason(
+            index, "it is missing in all measured training rows; check the labels", reason);
+      } else if (row_count >= kMinConstantLabelRowCount && !figures.has_auc()) {
+        labels_.keep_first_reason(
+            index,
+            fmt::format(
+                "it has one value in all {} measured training rows with a weight; check the labels",
+                row_count),
+            reason);
+      }
+    }
+    return reason;
+  }
+
+  // Returns nullopt unless the label has a log-loss.
+  std::optional<LossComparison> compare_custom_label(const protocol::Json& validation,
+                                                     size_t index) const {
+    const double constant_loss = labels_.find_figure(validation, index, "base_log_loss");
+    if (std::isnan(constant_loss)) return std::nullopt;
+    return compare_mean_log_losses(
+        static_cast<uint64_t>(labels_.find_figure(validation, index, "example_count")),
+        labels_.find_figure(validation, index, "log_loss"), constant_loss);
+  }
+
+  void add_regression(size_t index, const LossAccumulator& losses, const std::string& initial_model,
                       Evaluation& evaluation) const {
     const double initial_loss = losses.compare_with_initial_model(0).baseline_loss;
     evaluation.validation["validation_init_model"] = initial_model;
-    evaluation.validation["validation_init_model_loss"] =
-        models::get_model(workload_.model().kind()).has_real_labels() ? std::sqrt(initial_loss)
-                                                                      : initial_loss;
+    const bool has_real_labels = models::get_model(workload_.model().kind()).has_real_labels();
+    labels_.set_figure(index, "init_model_loss",
+                       has_real_labels ? std::sqrt(initial_loss) : initial_loss,
+                       evaluation.validation);
     if (!evaluation.rejection_reason.empty()) return;
     const double max_regression = options_.quality_limits.max_regression;
-    evaluation.rejection_reason = describe_regression(
-        {losses.compare_with_initial_model(0), losses.compare_with_initial_model(max_regression),
-         losses.compare_with_constant().baseline_loss},
-        max_regression, initial_model);
-    if (evaluation.missing_evidence.empty() &&
-        initial_loss < losses.compare_with_constant().baseline_loss) {
-      evaluation.missing_evidence = describe_missing_evidence(
-          losses.compare_with_initial_model(max_regression), "validation", "--max-regression");
+    evaluation.rejection_reason = labels_.add_name(
+        index, describe_regression({losses.compare_with_initial_model(0),
+                                    losses.compare_with_initial_model(max_regression),
+                                    losses.compare_with_constant().baseline_loss},
+                                   max_regression, initial_model));
+    if (initial_loss < losses.compare_with_constant().baseline_loss) {
+      labels_.keep_first_reason(
+          index,
+          describe_missing_evidence(losses.compare_with_initial_model(max_regression), "validation",
+                                    "--max-regression"),
+          evaluation.missing_evidence);
     }
   }
 
   // Different units score the two models, so only their mean losses can be compared.
   void add_custom_regression(Evaluation& evaluation) const {
     protocol::Json& validation = evaluation.validation;
-    const protocol::Json initial = describe_custom_quality(workload_, status_.init_model_totals());
-    const uint64_t row_count = validation.at("validation_example_count");
-    if (initial.value("example_count", uint64_t{0}) != row_count) {
+    const protocol::Json initial = add_name_prefix(
+        "validation_", describe_custom_quality(workload_, status_.init_model_totals()));
+    const auto count_rows = [](const pb::UnitMetrics& totals) {
+      return protocol::get_weighted_metrics(totals).example_count();
+    };
+    if (initial.empty() ||
+        count_rows(status_.init_model_totals()) != count_rows(status_.validation_totals())) {
       spdlog::warn("the model is not compared with --init-model, which some worker could not read");
       return;
     }
     const std::string initial_model =
         object_store::redact_location(job_.spec().init_model_location());
-    const double initial_loss = find_number(initial, {"log_loss", "loss"});
     validation["validation_init_model"] = initial_model;
-    validation["validation_init_model_loss"] = initial_loss;
-    if (!evaluation.rejection_reason.empty() || !initial.contains("log_loss") ||
-        !compares_with_initial_model(options_, job_.spec())) {
-      return;
-    }
+    validation["validation_init_model_loss"] = find_number(initial, {"validation_loss"});
     const double max_regression = options_.quality_limits.max_regression;
-    const double constant_loss = validation.at("validation_base_log_loss");
-    LossComparison change =
-        compare_mean_log_losses(row_count, validation.at("validation_log_loss"), constant_loss);
-    change.baseline_loss = initial_loss;
-    LossComparison limit = change;
-    limit.baseline_loss = std::lerp(initial_loss, constant_loss, max_regression);
-    evaluation.rejection_reason =
-        describe_regression({change, limit, constant_loss}, max_regression, initial_model);
+    for (size_t index = 0; index < labels_.get_count(); ++index) {
+      const double initial_loss = labels_.find_figure(initial, index, "log_loss");
+      std::optional<LossComparison> change = compare_custom_label(validation, index);
+      if (std::isnan(initial_loss) || !change) continue;
+      labels_.set_figure(index, "init_model_loss", initial_loss, validation);
+      if (!compares_with_initial_model(options_, job_.spec())) continue;
+      const double constant_loss = std::exchange(change->baseline_loss, initial_loss);
+      LossComparison limit = *change;
+      limit.baseline_loss = std::lerp(initial_loss, constant_loss, max_regression);
+      labels_.keep_first_reason(
+          index,
+          describe_regression({*change, limit, constant_loss}, max_regression, initial_model),
+          evaluation.rejection_reason);
+    }
   }
 
-  // Returns "" unless the training labels contradict the warm-start model.
-  Result<std::string> check_labels(ValidationPrefetch& prefetch) const {
-    const Result<LabelAgreement> agreement = prefetch.take_label_agreement();
-    if (is_lost_input(workload_.manifest(), agreement.status())) {
+  // Returns "" unless a checked label of the training rows contradicts the warm-start model.
+  Result<std::string> check_labels(ValidationPrefetch& prefetch,
+                                   const std::vector<bool>& is_checked) const {
+    const Result<std::vector<LabelAgreement>> agreements = prefetch.take_label_agreements();
+    if (is_lost_input(workload_.manifest(), agreements.status())) {
       spdlog::warn("the labels are not checked against --init-model: {}",
-                   agreement.status().message());
+                   agreements.status().message());
       return std::string();
     }
-    if (!agreement.ok()) {
-      return make_error(agreement.status().code(),
+    if (!agreements.ok()) {
+      return make_error(agreements.status().code(),
                         "cannot check the labels against --init-model: {}; repeat the command, or "
                         "pass --max-regression inf",
-                        agreement.status().message());
+                        agreements.status().message());
     }
-    if (!agreement->contradicts_model()) return std::string();
-    return fmt::format(
-        "the labels of --data are unrelated or opposed to the predictions of --init-model: on {} "
-        "rows the slope of their regression is {:.2f}; expected about 1; check the labels and "
-        "features of --data; if they are right, pass --validation or --max-regression inf",
-        agreement->get_row_count(), agreement->get_slope());
+    for (size_t index = 0; index < agreements->size(); ++index) {
+      const LabelAgreement& agreement = (*agreements)[index];
+      if (!is_checked[index] || !agreement.contradicts_model()) continue;
+      return labels_.add_name(
+          index,
+          fmt::format(
+              "the labels of --data are unrelated or opposed to the predictions of --init-model: "
+              "on {} rows the slope of their regression is {:.2f}; expected about 1; check the "
+              "labels and features of --data; if they are right, pass --validation or "
+              "--max-regression inf",
+              agreement.get_row_count(), agreement.get_slope()));
+    }
+    return std::string();
   }
 
   Result<QualityMetrics> validate_rows(ValidationPrefetch& prefetch, ValidationInput& input) const {
@@ -293,7 +357,7 @@ class QualityGate {
       Result<QualityMetrics> metrics =
           validate_predictions(options_, workload_.model().kind(), *rows, input);
       if (metrics.ok()) {
-        spdlog::info("the workers have predicted {} validation rows", rows->predictions.size());
+        spdlog::info("the workers have predicted {} validation rows", rows->checksums.size());
       }
       return metrics;
     }
@@ -310,12 +374,13 @@ class QualityGate {
     return validate_model(options_, workload_.model(), model, input);
   }
 
-  Result<LossComparison> compare_on_training_rows() const {
+  Result<LossComparison> compare_on_training_rows(size_t label_index) const {
     // The small sample can only accept a model. It does so for nearly every job.
-    Result<LossComparison> comparison = compare_on_sample(TrainingSample::kMinProbeCount);
+    Result<LossComparison> comparison =
+        compare_on_sample(label_index, TrainingSample::kMinProbeCount);
     if (comparison.ok() && !comparison->is_significantly_better() &&
         comparison->row_count < workload_.manifest().estimated_row_count()) {
-      comparison = compare_on_sample(TrainingSample::kMaxProbeCount);
+      comparison = compare_on_sample(label_index, TrainingSample::kMaxProbeCount);
     }
     const Status error = comparison.status();
     if (!is_lost_input(workload_.manifest(), error)) return comparison;
@@ -329,32 +394,40 @@ class QualityGate {
                       error.message());
   }
 
-  Result<LossComparison> compare_on_sample(size_t probe_count) const {
+  Result<LossComparison> compare_on_sample(size_t label_index, size_t probe_count) const {
     ASSIGN_OR_RETURN(const TrainingSample sample,
                      read_training_sample(workload_, job_.spec().shard_count(), probe_count));
     ASSIGN_OR_RETURN(const ModelSubset model,
                      fetch_model_subset(options_, job_, ModelVersion::kSealed, sample.keys));
     SampleTotals totals;
-    for (const data::StoredBatch& batch : sample.batches) totals.add_batch(batch.get_batch());
+    for (const data::StoredBatch& batch : sample.batches)
+      totals.add_batch(batch.get_batch(), label_index);
     const double unsampled_share = std::max(1 - totals.row_count / get_input_row_count(), 0.0);
     const bool has_clicks = !models::get_model(workload_.model().kind()).has_real_labels();
+    // The job's totals give that share only for a single label.
+    const bool has_share = labels_.get_count() == 1;
     const double click_share = status_.totals().label_sum() / status_.totals().example_count();
     LossAccumulator losses(workload_.model().kind());
     sample.score_batches(model, [&](const data::ExampleBatch& batch, auto predictions) {
       for (size_t row = 0; row < batch.get_row_count(); ++row) {
-        const float label = batch.labels[row];
-        const double factor = has_clicks ? totals.get_label_weight(label, click_share) : 1;
-        const float weight = models::limit_row_weight(workload_.training().weight_limits(), label,
-                                                      batch.get_weight(row));
-        losses.add_example(predictions[row], label, weight * factor);
+        const float label = batch.get_labels(row)[label_index];
+        if (std::isnan(label)) continue;
+        const double factor =
+            has_clicks && has_share ? totals.get_label_weight(label, click_share) : 1;
+        const float weight = models::limit_row_weight(workload_.training().weight_limits(),
+                                                      batch.labels[row], batch.get_weight(row));
+        losses.add_example(predictions[row * labels_.get_count() + label_index], label,
+                           weight * factor);
       }
       losses.end_cluster(unsampled_share);
     });
     LossComparison comparison = losses.compare_with_constant();
     // On a sample with one label, the best constant has no loss. The model may have as much as the
     // input's constant, which the job's totals give only without weights.
-    if (has_clicks && !totals.has_both_labels() && click_share > 0 && click_share < 1) {
-      comparison.margin += totals.has_weights ? INFINITY : compute_entropy(click_share);
+    if (has_clicks && !totals.has_both_labels() &&
+        (!has_share || (click_share > 0 && click_share < 1))) {
+      comparison.margin +=
+          totals.has_weights || !has_share ? INFINITY : compute_entropy(click_share);
     }
     return comparison;
   }
@@ -378,6 +451,7 @@ class QualityGate {
   const pb::JobReply& job_;
   const pb::Workload& workload_;
   const pb::JobStatus& status_;
+  const LabelNames labels_;
 };
 
 }  // namespace
@@ -400,7 +474,7 @@ Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobReply&
   }
   if (evaluation.rejection_reason.empty()) {
     evaluation.rejection_reason =
-        find_violated_limit(options.quality_limits, evaluation.validation);
+        find_violated_limit(options.quality_limits, evaluation.validation, LabelNames(workload));
   }
   if (!evaluation.rejection_reason.empty()) {
     evaluation.missing_evidence.clear();

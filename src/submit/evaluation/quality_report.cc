@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "data/features/label_columns.h"
+
 namespace spotps::submit {
 namespace {
 
@@ -31,8 +33,7 @@ Json describe_label(const protocol::LabelAccumulator& label, bool has_real_label
 
 Json describe_labels(const protocol::QualityAccumulator::Labels& labels,
                      const pb::InputSchema& schema, bool has_real_labels) {
-  const std::vector<std::string> names = {schema.label_column().empty() ? "label"
-                                                                        : schema.label_column()};
+  const std::vector<std::string> names = data::list_label_names(schema);
   Json fields = describe_label(labels.front(), has_real_labels);
   Json fields_by_name = Json::object();
   for (size_t index = 0; index < std::min(labels.size(), names.size()); ++index) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "data/features/label_columns.h"
 #include "data/parallel_scan.h"
 #include "models/model.h"
 
@@ -12,18 +13,26 @@ struct ScoredChunk {
   // Takes a batch whose predictions have been appended.
   void add_batch(const data::ExampleBatch& batch, const QualityMetrics& metrics) {
     for (size_t row = 0; row < batch.get_row_count(); ++row) {
-      labels.push_back(metrics.score_label(predictions[labels.size()], batch.labels[row],
-                                           batch.get_weight(row)));
+      for (const float label : batch.get_labels(row)) {
+        labels.push_back(
+            metrics.score_label(predictions[labels.size()], label, batch.get_weight(row)));
+      }
       row_indexes.push_back(row_count++);
     }
+    SPOTPS_CHECK(labels.size() == predictions.size());
     slices.insert(slices.end(), batch.kept_texts.begin(), batch.kept_texts.end());
     row_count += batch.bad_row_count;
+  }
+
+  std::span<const protocol::ScoredLabel> get_labels(size_t index, size_t label_count) const {
+    return std::span(labels).subspan(index * label_count, label_count);
   }
 
   const std::string* get_slice(size_t index) const {
     return slices.empty() ? nullptr : &slices[index];
   }
 
+  // These three have an element for each label of each row.
   std::vector<float> predictions;
   std::vector<float> initial_predictions;
   std::vector<protocol::ScoredLabel> labels;
@@ -53,8 +62,9 @@ Result<QualityMetrics> require_weight(QualityMetrics metrics) {
 
 }  // namespace
 
-QualityMetrics::QualityMetrics(pb::ModelKind kind)
-    : has_real_labels_(models::get_model(kind).has_real_labels()), losses_(kind) {}
+QualityMetrics::QualityMetrics(pb::ModelKind kind, size_t label_count)
+    : has_real_labels_(models::get_model(kind).has_real_labels()),
+      losses_(label_count, LossAccumulator(kind)) {}
 
 protocol::ScoredLabel QualityMetrics::score_label(float prediction, float label,
                                                   float weight) const {
@@ -62,10 +72,16 @@ protocol::ScoredLabel QualityMetrics::score_label(float prediction, float label,
                           : protocol::score_binary_label(prediction, label, weight);
 }
 
-void QualityMetrics::add_example(const protocol::ScoredLabel& scored, const std::string* slice,
-                                 std::optional<float> initial_prediction) {
-  quality_.add_row({&scored, 1}, slice);
-  losses_.add_loss(scored.loss, scored.label, scored.weight, initial_prediction);
+void QualityMetrics::add_row(std::span<const protocol::ScoredLabel> labels,
+                             const std::string* slice, std::span<const float> initial_predictions) {
+  quality_.add_row(labels, slice);
+  for (size_t index = 0; index < labels.size(); ++index) {
+    const protocol::ScoredLabel& scored = labels[index];
+    if (std::isnan(scored.label)) continue;
+    losses_[index].add_loss(
+        scored.loss, scored.label, scored.weight,
+        initial_predictions.empty() ? std::nullopt : std::optional(initial_predictions[index]));
+  }
 }
 
 bool QualityMetrics::has_weight() const {
@@ -75,13 +91,14 @@ bool QualityMetrics::has_weight() const {
 protocol::Json QualityMetrics::convert_to_json(const pb::InputSchema& schema) const {
   protocol::Json json = describe_quality(quality_, schema, has_real_labels_);
   if (has_real_labels_)
-    json["base_rmse"] = std::sqrt(losses_.compare_with_constant().baseline_loss);
+    json["base_rmse"] = std::sqrt(losses_.front().compare_with_constant().baseline_loss);
   return json;
 }
 
 Result<QualityMetrics> validate_model(const RunOptions& options, const pb::ModelSettings& settings,
                                       const ModelSubset& model, const ValidationInput& input) {
-  QualityMetrics metrics(settings.kind());
+  const size_t label_count = data::count_labels(input.manifest.schema());
+  QualityMetrics metrics(settings.kind(), label_count);
   const auto score_batch = [&](data::ExampleBatch batch, const std::vector<uint64_t>& indexes,
                                ScoredChunk& chunk) {
     batch.keys = indexes;
@@ -91,15 +108,17 @@ Result<QualityMetrics> validate_model(const RunOptions& options, const pb::Model
   };
   uint64_t first_row_index = 0;
   const auto add_chunk = [&](ScoredChunk& chunk) {
-    for (size_t index = 0; index < chunk.labels.size(); ++index) {
-      std::optional<float> initial_prediction;
-      if (input.initial_model) initial_prediction = chunk.initial_predictions[index];
-      if (const uint64_t row_index = first_row_index + chunk.row_indexes[index];
-          row_index < input.initial_predictions.size() &&
-          !std::isnan(input.initial_predictions[row_index])) {
-        initial_prediction = input.initial_predictions[row_index];
+    for (size_t index = 0; index < chunk.row_indexes.size(); ++index) {
+      std::span<const float> initial_predictions;
+      if (input.initial_model)
+        initial_predictions = {&chunk.initial_predictions[index * label_count], label_count};
+      if (const uint64_t offset = (first_row_index + chunk.row_indexes[index]) * label_count;
+          offset < input.initial_predictions.size() &&
+          !std::isnan(input.initial_predictions[offset])) {
+        initial_predictions = {&input.initial_predictions[offset], label_count};
       }
-      metrics.add_example(chunk.labels[index], chunk.get_slice(index), initial_prediction);
+      metrics.add_row(chunk.get_labels(index, label_count), chunk.get_slice(index),
+                      initial_predictions);
     }
     RETURN_IF_ERROR(compare_checksums(input.initial_checksums, first_row_index, chunk.checksums));
     first_row_index += chunk.row_count;
@@ -139,7 +158,9 @@ Result<QualityMetrics> validate_predictions(const RunOptions& options, pb::Model
     batch.values = {};
     chunk.batches.emplace_back(batch);
   };
-  QualityMetrics metrics(kind);
+  const size_t label_count = data::count_labels(input.manifest.schema());
+  QualityMetrics metrics(kind, label_count);
+  std::vector<protocol::ScoredLabel> labels(label_count);
   uint64_t row_index = 0;
   const auto add_chunk = [&](Chunk& chunk) {
     RETURN_IF_ERROR(compare_checksums(rows.checksums, row_index, chunk.checksums));
@@ -147,12 +168,15 @@ Result<QualityMetrics> validate_predictions(const RunOptions& options, pb::Model
     for (const data::StoredBatch& stored_batch : chunk.batches) {
       const data::ExampleBatch batch = stored_batch.get_batch();
       for (size_t row = 0; row < batch.get_row_count(); ++row, ++row_index) {
-        metrics.add_example(metrics.score_label(rows.predictions[row_index], batch.labels[row],
-                                                batch.get_weight(row)),
-                            batch.kept_texts.empty() ? nullptr : &batch.kept_texts[row],
-                            row_index < input.initial_predictions.size()
-                                ? std::optional(input.initial_predictions[row_index])
-                                : std::nullopt);
+        const size_t offset = row_index * label_count;
+        for (size_t index = 0; index < label_count; ++index) {
+          labels[index] = metrics.score_label(rows.predictions[offset + index],
+                                              batch.get_labels(row)[index], batch.get_weight(row));
+        }
+        metrics.add_row(labels, batch.kept_texts.empty() ? nullptr : &batch.kept_texts[row],
+                        offset < input.initial_predictions.size()
+                            ? std::span(input.initial_predictions).subspan(offset, label_count)
+                            : std::span<const float>());
       }
       row_index += batch.bad_row_count;
     }
@@ -168,14 +192,15 @@ Result<QualityMetrics> evaluate_stored_model(const pb::ModelSettings& settings,
                                              const pb::Manifest& manifest) {
   const models::Model& model = models::get_model(settings.kind());
   RETURN_IF_ERROR(model.check_input(settings, manifest));
-  QualityMetrics metrics(settings.kind());
+  const size_t label_count = data::count_labels(manifest.schema());
+  QualityMetrics metrics(settings.kind(), label_count);
   const auto score_batch = [&](const data::ExampleBatch& batch, ScoredChunk& chunk) {
     scorer.predict_batch(batch, chunk.predictions);
     chunk.add_batch(batch, metrics);
   };
   const auto add_chunk = [&](ScoredChunk& chunk) {
-    for (size_t index = 0; index < chunk.labels.size(); ++index) {
-      metrics.add_example(chunk.labels[index], chunk.get_slice(index));
+    for (size_t index = 0; index < chunk.row_indexes.size(); ++index) {
+      metrics.add_row(chunk.get_labels(index, label_count), chunk.get_slice(index));
     }
     return Status();
   };

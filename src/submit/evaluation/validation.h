@@ -13,17 +13,20 @@ namespace spotps::submit {
 // The quality of a built-in model's predictions, and what the gate needs to compare it.
 class QualityMetrics {
  public:
-  explicit QualityMetrics(pb::ModelKind kind);
+  explicit QualityMetrics(pb::ModelKind kind, size_t label_count = 1);
 
   // Thread-safe.
   protocol::ScoredLabel score_label(float prediction, float label, float weight = 1) const;
 
-  // slice is null unless the rows are sliced.
-  void add_example(const protocol::ScoredLabel& scored, const std::string* slice = nullptr,
-                   std::optional<float> initial_prediction = std::nullopt);
+  // labels has all labels of one row. slice is null unless the rows are sliced.
+  // initial_predictions is parallel to labels, or empty.
+  void add_row(std::span<const protocol::ScoredLabel> labels, const std::string* slice = nullptr,
+               std::span<const float> initial_predictions = {});
+  void add_example(const protocol::ScoredLabel& only_label) { add_row({&only_label, 1}); }
 
   bool has_weight() const;
-  const LossAccumulator& get_losses() const { return losses_; }
+  // By label.
+  const std::vector<LossAccumulator>& get_losses() const { return losses_; }
 
   // As describe_quality. Requires has_weight().
   protocol::Json convert_to_json(const pb::InputSchema& schema = {}) const;
@@ -31,7 +34,7 @@ class QualityMetrics {
  private:
   bool has_real_labels_;
   protocol::QualityAccumulator quality_{protocol::kLocalResolution};
-  LossAccumulator losses_;
+  std::vector<LossAccumulator> losses_;
 };
 
 // Scores every row of input. model has the values of input.keys.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/free_memory.h"
+#include "data/features/label_columns.h"
 #include "data/parallel_scan.h"
 #include "models/model.h"
 #include "models/workload.h"
@@ -37,7 +38,8 @@ Status add_initial_predictions(const RunOptions& options, const pb::Manifest& ma
     const std::vector<uint64_t> indexes = input.keys.find_indexes(batch.keys);
     batch.keys = indexes;
     model.predict_batch(batch, chunk);
-    chunk.insert(chunk.end(), batch.bad_row_count, NAN);
+    chunk.insert(chunk.end(), batch.bad_row_count * data::count_labels(input.manifest.schema()),
+                 NAN);
   };
   const auto add_chunk = [&](Chunk& chunk) {
     input.initial_predictions.insert(input.initial_predictions.end(), chunk.begin(), chunk.end());
@@ -69,7 +71,8 @@ Status retain_rows(const RunOptions& options, ValidationInput& input) {
   const double word_count =
       manifest.mean_feature_count() *
           (1 + int{manifest.has_values()} + int{input.reader_options.includes_fields}) +
-      3 + manifest.schema().kept_columns_size() * double{sizeof(std::string)} / sizeof(uint32_t);
+      3 + manifest.schema().further_label_columns_size() * 2 +
+      manifest.schema().kept_columns_size() * double{sizeof(std::string)} / sizeof(uint32_t);
   if (manifest.estimated_row_count() * word_count * sizeof(uint32_t) > max_byte_count ||
       input.keys.get_key_count() > UINT32_MAX) {
     return {};
@@ -199,7 +202,7 @@ ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobS
     label_check_needs_initial_rows_ = true;
     label_task_.emplace(options, [this, &spec, workload](const RunOptions& options) {
       const absl::Cleanup allow_training = [this] { label_check_needs_initial_rows_ = false; };
-      return measure_label_agreement(workload, spec.shard_count(), [&](const KeySet& keys) {
+      return measure_label_agreements(workload, spec.shard_count(), [&](const KeySet& keys) {
         return load_initial_values(options, spec, keys, label_check_needs_initial_rows_);
       });
     });
@@ -254,8 +257,8 @@ Result<ValidationInput> ValidationPrefetch::take_input() {
   return task_->take_value();
 }
 
-Result<LabelAgreement> ValidationPrefetch::take_label_agreement() {
-  return label_task_ ? label_task_->take_value() : LabelAgreement(pb::MODEL_LR);
+Result<std::vector<LabelAgreement>> ValidationPrefetch::take_label_agreements() {
+  return label_task_ ? label_task_->take_value() : std::vector<LabelAgreement>();
 }
 
 }  // namespace spotps::submit

@@ -24,8 +24,8 @@ struct ValidationInput {
   // All rows, with indexes into keys. If it is empty, the validation reads them again.
   std::vector<std::vector<IndexedBatch>> chunks;
   std::string initial_model_location;  // Set if the model is compared with --init-model.
-  // That model's predictions: one for each row, malformed ones included. Otherwise empty, or NaN
-  // for a row that initial_model is to predict.
+  // That model's predictions: one for each label of each row, malformed ones included. Otherwise
+  // empty, or NaN for a row that initial_model is to predict.
   std::vector<float> initial_predictions;
   std::vector<uint16_t> initial_checksums;  // Of the rows that workers have made them for.
   std::optional<ModelSubset> initial_model;
@@ -58,8 +58,8 @@ class ValidationPrefetch {
   // workers were not asked.
   Result<RowPredictions> take_worker_predictions();
 
-  // The same for the label check. The result has no rows if the job needs none.
-  Result<LabelAgreement> take_label_agreement();
+  // The same for the label check. The result is empty if the job needs none.
+  Result<std::vector<LabelAgreement>> take_label_agreements();
 
  private:
   Result<ValidationInput> prepare_input(const RunOptions& options, const pb::JobSpec& spec);
@@ -69,7 +69,7 @@ class ValidationPrefetch {
   std::atomic<bool> label_check_needs_initial_rows_ = false;
   std::optional<BackgroundTask<Result<RowPredictions>>> prediction_task_;  // task_ starts it.
   std::optional<BackgroundTask<Result<ValidationInput>>> task_;
-  std::optional<BackgroundTask<Result<LabelAgreement>>> label_task_;
+  std::optional<BackgroundTask<Result<std::vector<LabelAgreement>>>> label_task_;
 };
 
 }  // namespace spotps::submit

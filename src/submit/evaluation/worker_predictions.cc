@@ -11,6 +11,7 @@
 #include "base/ordered_tasks.h"
 #include "base/random.h"
 #include "data/example_reader.h"
+#include "data/features/label_columns.h"
 #include "data/stored_batch.h"
 #include "models/model.h"
 #include "protocol/messaging.h"
@@ -22,7 +23,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Each chunk connects to all servers and fetches the dense layers and the frequent rows again.
-constexpr uint64_t kChunkRowCount = 1 << 16;
+constexpr uint64_t kChunkPredictionCount = 1 << 16;
 constexpr base::Duration kSubmitterPollInterval = 50ms;
 constexpr base::Duration kWorkerPollInterval = 100ms;
 
@@ -72,7 +73,8 @@ Status predict_chunk(const RunOptions& options, const pb::JobReply& job, ModelVe
     const std::vector<uint64_t> indexes = keys.find_indexes(batch.keys);
     batch.keys = indexes;
     model.predict_batch(batch, rows.predictions);
-    rows.predictions.resize(rows.checksums.size(), NAN);
+    rows.predictions.resize(
+        rows.checksums.size() * (1 + settings.dcn().further_logit_offsets_size()), NAN);
     return base::Completion([&, rows = std::move(rows)] {
       chunk.mutable_predictions()->Add(rows.predictions.begin(), rows.predictions.end());
       chunk.mutable_row_checksums()->append(reinterpret_cast<const char*>(rows.checksums.data()),
@@ -116,18 +118,20 @@ Status run_chunk_loop(const RunOptions& options, uint64_t job_id, ModelVersion v
   }
 }
 
-Result<RowPredictions> join_chunks(const std::map<uint32_t, pb::PredictedChunk>& chunks) {
+Result<RowPredictions> join_chunks(const std::map<uint32_t, pb::PredictedChunk>& chunks,
+                                   size_t label_count) {
   RowPredictions rows;
   for (const auto& [index, chunk] : chunks) {
     const std::string& checksums = chunk.row_checksums();
-    if (checksums.size() != chunk.predictions_size() * sizeof(uint16_t)) {
+    if (checksums.size() % sizeof(uint16_t) != 0 ||
+        checksums.size() * label_count != chunk.predictions_size() * sizeof(uint16_t)) {
       return make_error(ErrorCode::kDataLoss, "chunk {} has {} predictions and {} checksum bytes",
                         index, chunk.predictions_size(), checksums.size());
     }
-    const size_t first_row = rows.predictions.size();
+    const size_t first_row = rows.checksums.size();
     rows.predictions.insert(rows.predictions.end(), chunk.predictions().begin(),
                             chunk.predictions().end());
-    rows.checksums.resize(rows.predictions.size());
+    rows.checksums.resize(rows.predictions.size() / label_count);
     checksums.copy(reinterpret_cast<char*>(rows.checksums.data() + first_row), checksums.size());
   }
   return rows;
@@ -159,7 +163,8 @@ Result<RowPredictions> collect_predictions(const RunOptions& options, const pb::
   task.set_id(base::generate_system_random() | 1);
   task.set_manifest(manifest.SerializeAsString());
   task.set_model_settings(settings.SerializeAsString());
-  task.set_chunk_count(manifest.estimated_row_count() / kChunkRowCount + 1);
+  const size_t label_count = data::count_labels(manifest.schema());
+  task.set_chunk_count(manifest.estimated_row_count() * label_count / kChunkPredictionCount + 1);
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   std::map<uint32_t, pb::PredictedChunk> chunks;
@@ -173,7 +178,7 @@ Result<RowPredictions> collect_predictions(const RunOptions& options, const pb::
     for (uint32_t index = 0; index < task.chunk_count(); ++index) {
       if (!chunks.contains(index)) request.add_missing_chunks(index);
     }
-    if (request.missing_chunks().empty()) return join_chunks(chunks);
+    if (request.missing_chunks().empty()) return join_chunks(chunks, label_count);
     ASSIGN_OR_RETURN(message, client->call_coordinator(message, pb::Message::kValidationReply,
                                                        options.outage_timeout));
     pb::ValidationReply& reply = *message.mutable_validation_reply();

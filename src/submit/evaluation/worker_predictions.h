@@ -10,7 +10,7 @@
 // its network reach the submitter. See protocol/validation.proto.
 namespace spotps::submit {
 
-// Both have an entry for each row, malformed ones included.
+// Each row, even a malformed one, has a prediction for each label and one checksum.
 struct RowPredictions {
   std::vector<float> predictions;
   std::vector<uint16_t> checksums;

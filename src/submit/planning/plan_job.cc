@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "data/features/label_columns.h"
 #include "data/input_files.h"
 #include "models/training/integer_trainer.h"
 #include "protocol/identifiers.h"
@@ -68,6 +69,14 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
   input.uses_field_indexes = model.uses_fields();
   input.label_type = model.get_label_type();
   ASSIGN_OR_RETURN(*workload.mutable_manifest(), data::make_manifest(input, scratch_directory));
+  if (const pb::InputSchema& schema = workload.manifest().schema();
+      data::count_labels(schema) > 1 && !model.has_network()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--model {} trains one label, and the labels are \"{}\"; use --model dcn or custom, "
+        "or train a model for each label and pass the others as --ignore-columns",
+        options.model, data::join_label_columns(schema));
+  }
   RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));
   if (!model.is_predictive()) {
     return plan_units(options, options.epoch_count.value_or(1),
@@ -139,6 +148,10 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
     plan_formula_runs(formula.keys_per_unit(), spec);
     formula.set_dense_row_count(options.dense_row_count.value_or(0));
     if (options.dense_row_count) RETURN_IF_ERROR(add_integer_dense_table(formula, spec));
+  }
+  if (data::count_labels(workload.manifest().schema()) > 1) {
+    const std::vector<std::string> names = data::list_label_names(workload.manifest().schema());
+    spec.mutable_label_names()->Assign(names.begin(), names.end());
   }
   spec.set_workload(workload.SerializeAsString());
   for (const auto& [name, value] : describe_job_settings(options, workload)) {

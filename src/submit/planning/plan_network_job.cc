@@ -1,11 +1,15 @@
 #include "submit/planning/plan_network_job.h"
 
+#include <cmath>
+
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/planner.h"
 #include "models/dcn/shape.h"
 #include "models/dcn/value_scales.h"
+#include "models/input_sample.h"
 #include "models/model.h"
 #include "models/store/model_scorer.h"
+#include "models/training/normalization.h"
 #include "protocol/table_spec.h"
 #include "submit/job_errors.h"
 #include "submit/planning/plan_predictive_job.h"
@@ -34,6 +38,42 @@ Result<pb::Workload> plan_linear_job(JobOptions options, const std::string& scra
   workload.mutable_model()->set_kind(pb::MODEL_LR);
   RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec));
   return workload;
+}
+
+// Sets each label's logit offset to the log-odds of the sampled rows that have it. Half a row of
+// each value keeps that finite.
+Status measure_logit_offsets(const pb::Workload& workload, pb::DcnSettings& network) {
+  constexpr size_t kProbeCount = 256;
+  constexpr size_t kRowsPerProbe = 512;
+  struct LabelSums {
+    double row_count = 0;
+    double weight_sum = 0;
+    double label_sum = 0;
+  };
+  std::vector<LabelSums> sums(1 + network.further_logit_offsets_size());
+  const auto add_batch = [&](const data::ExampleBatch& batch) {
+    for (size_t row = 0; row < batch.get_row_count(); ++row) {
+      const double weight = models::limit_row_weight(workload.training().weight_limits(),
+                                                     batch.labels[row], batch.get_weight(row));
+      for (size_t index = 0; index < sums.size(); ++index) {
+        const float label = batch.get_labels(row)[index];
+        if (std::isnan(label) || weight == 0) continue;
+        ++sums[index].row_count;
+        sums[index].weight_sum += weight;
+        sums[index].label_sum += weight * label;
+      }
+    }
+  };
+  RETURN_IF_ERROR(models::read_probes(workload.manifest(), kProbeCount, kRowsPerProbe, add_batch));
+  for (size_t index = 0; index < sums.size(); ++index) {
+    const auto [row_count, weight_sum, label_sum] = sums[index];
+    const double prior = row_count == 0 ? 1 : weight_sum / row_count / 2;
+    const auto offset =
+        static_cast<float>(std::log((label_sum + prior) / (weight_sum - label_sum + prior)));
+    index == 0 ? network.set_logit_offset(offset)
+               : network.set_further_logit_offsets(static_cast<int>(index) - 1, offset);
+  }
+  return {};
 }
 
 Status plan_rounds(JobOptions options, RowOrder order, pb::Workload& workload, pb::JobSpec& spec) {
@@ -70,7 +110,9 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
   const std::span reset_keys(spec.init_reset_keys().data(), spec.init_reset_keys_size());
   RETURN_IF_ERROR(models::dcn::add_value_scales(
       workload.manifest(), models::dcn::count_fields(initial_network), reset_keys, network));
-  if (!options.initial_model) {
+  if (!options.initial_model && !network.further_logit_offsets().empty()) {
+    RETURN_IF_ERROR(measure_logit_offsets(workload, network));
+  } else if (!options.initial_model) {
     network.set_logit_offset(
         static_cast<float>(models::get_model(workload.model().kind())
                                .compute_score(workload.training().label_mean())));

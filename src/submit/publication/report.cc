@@ -18,27 +18,40 @@ double get_number(const protocol::Json& report, const char* name) {
   return report.at(name).get<double>();
 }
 
-std::string format_validation(const protocol::Json& report) {
-  constexpr const char* kInitialLoss = "validation_init_model_loss";
+// figures has one label's fields, each with prefix before its name.
+std::string format_figures(const std::string& title, const protocol::Json& figures,
+                           const std::string& prefix) {
+  const auto has_figure = [&](const char* name) {
+    return figures.contains(prefix + name) && !figures.at(prefix + name).is_null();
+  };
+  const auto get_figure = [&](const char* name) { return figures.at(prefix + name).get<double>(); };
   const std::string initial_loss =
-      report.contains(kInitialLoss)
-          ? fmt::format(", --init-model: {:.5f}", get_number(report, kInitialLoss))
+      has_figure("init_model_loss")
+          ? fmt::format(", --init-model: {:.5f}", get_figure("init_model_loss"))
           : "";
-  if (report.contains("validation_rmse")) {
-    return fmt::format("Validation RMSE {:.5f} (best constant: {:.5f}{})\n",
-                       get_number(report, "validation_rmse"),
-                       get_number(report, "validation_base_rmse"), initial_loss);
+  if (has_figure("rmse")) {
+    return fmt::format("{} RMSE {:.5f} (best constant: {:.5f}{})\n", title, get_figure("rmse"),
+                       get_figure("base_rmse"), initial_loss);
   }
-  if (report.at("validation_log_loss").is_null()) return "";
-  std::string text = fmt::format("Validation log-loss {:.5f} (base rate: {:.5f}{})",
-                                 get_number(report, "validation_log_loss"),
-                                 get_number(report, "validation_base_log_loss"), initial_loss);
-  if (!report.at("validation_auc").is_null()) {
-    text += fmt::format(", AUC {:.4f}, predicted/actual clicks {:.3f}",
-                        get_number(report, "validation_auc"),
-                        get_number(report, "validation_calibration"));
+  if (!has_figure("log_loss")) return "";
+  std::string text = fmt::format("{} log-loss {:.5f} (base rate: {:.5f}{})", title,
+                                 get_figure("log_loss"), get_figure("base_log_loss"), initial_loss);
+  if (has_figure("auc")) {
+    text += fmt::format(", AUC {:.4f}, predicted/actual clicks {:.3f}", get_figure("auc"),
+                        get_figure("calibration"));
   }
   return text + '\n';
+}
+
+std::string format_validation(const protocol::Json& report) {
+  if (!report.contains("validation_labels") || report.at("validation_labels").size() == 1) {
+    return format_figures("Validation", report, "validation_");
+  }
+  std::string text;
+  for (const auto& [name, figures] : report.at("validation_labels").items()) {
+    text += format_figures(fmt::format("Validation of {}:", name), figures, "");
+  }
+  return text;
 }
 
 std::string format_training(const protocol::Json& report) {
@@ -91,6 +104,11 @@ protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata&
   report.update(protocol::convert_to_json(status.counters()));
   if (!status.progressive_quality().empty()) {
     report.update(add_name_prefix("progressive_", describe_figures(status.progressive_quality(0))));
+  }
+  for (int index = 0;
+       index < std::min(status.label_names_size(), status.progressive_quality_size()); ++index) {
+    report["progressive_labels"][status.label_names(index)] =
+        describe_figures(status.progressive_quality(index));
   }
   report["validation_log_loss"] = nullptr;
   report.update(validation);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/hash.h"
+#include "data/features/label_columns.h"
 #include "data/input_files.h"
 #include "models/model.h"
 #include "models/store/load_units.h"
@@ -96,7 +97,7 @@ Result<pb::JobSpec> plan_scoring_job(const JobOptions& job, const RunOptions& ru
   pb::Workload workload;
   *workload.mutable_model() = metadata.model_settings();
   workload.mutable_scoring()->set_part_directory(part_directory);
-  workload.mutable_scoring()->set_label_count(1);
+  workload.mutable_scoring()->set_label_count(data::count_labels(metadata.input_schema()));
   pb::Manifest& manifest = *workload.mutable_manifest();
   ASSIGN_OR_RETURN(
       manifest, models::make_model_manifest(metadata.input_schema(), input, run.scratch_directory));

@@ -126,7 +126,8 @@ def test_one_schema_serves_conversions_warm_starts_and_predictions(tmp_path):
 
 @pytest.mark.parametrize("old_text, new_text, expected_text", [
     ("real", "float", 'schema.yaml:5: type is "float"; expected one of categorical'),
-    ("[click]", "[click, sale]", 'schema.yaml:1: labels is "[click, sale]"; several labels'),
+    ("[click]", "[click, Click]", 'schema.yaml:1: the labels are "click,Click"; expected'),
+    ("[click]", "[click, price]", 'schema.yaml:5: column "price" is also the label'),
     ("[click]", "", "schema.yaml:1: labels is"),
     ("categorical", "real, table: items", 'schema.yaml:4: the key "table" does not apply'),
     ("list, pooling: sum", "sequence", 'schema.yaml:3: type is "sequence"; sequences are not'),
