@@ -39,8 +39,12 @@ const Choices<ColumnType> kValueTypes = {{"categorical", ColumnType::kCategorica
                                          {"numeric", ColumnType::kNumeric},
                                          {"real", ColumnType::kReal}};
 const Choices<bool> kBooleans = {{"true", true}, {"false", false}};
+const Choices<bool> kPoolings = {{"sum", false}, {"mean", true}};
 const Choices<uint32_t> kDurationUnits = {
     {"s", 1'000'000'000}, {"ms", 1'000'000}, {"us", 1000}, {"ns", 1}};
+
+// Bounds the padded tensors of a unit.
+constexpr int kMaxSequenceLength = 1 << 16;
 
 // A rule by which a categorical column's cells are normalized.
 struct CategoryRule {
@@ -104,11 +108,13 @@ void emit_column(YAML::Emitter& out, const data::Column& column, const pb::Infer
                  bool is_optional) {
   emit_name(out, column.name);
   out << YAML::Flow << YAML::BeginMap;
-  if (column.is_list) out << "type" << std::string("list");
+  if (column.is_list) out << "type" << std::string(column.max_length > 0 ? "sequence" : "list");
   if (!column.is_list || column.type != ColumnType::kCategorical) {
     emit_choice(out, column.is_list ? "elements" : "type", kValueTypes, column.type);
   }
   if (!column.table.empty()) emit_name(out << "table", column.table);
+  if (column.max_length > 0) out << "max_length" << column.max_length;
+  if (column.is_mean) emit_choice(out, "pooling", kPoolings, true);
   if (column.is_inferred) out << "mantissa_bits" << inferred.mantissa_bit_count();
   if (column.type == ColumnType::kCategorical) {
     if (!inferred.true_text().empty()) {
@@ -214,6 +220,13 @@ class SchemaParser {
     return make_value_error(entry, fmt::format("expected one of {}", fmt::join(names, ", ")));
   }
 
+  Result<int> parse_count(const Entry& entry, int max_count) const {
+    int count = 0;
+    if (absl::SimpleAtoi(entry.value.Scalar(), &count) && count >= 1 && count <= max_count)
+      return count;
+    return make_value_error(entry, fmt::format("expected an integer in [1, {}]", max_count));
+  }
+
   // Visits the entries of a mapping: those with first_keys in that order, and then the others.
   Status visit_entries(const Entry& parent, std::initializer_list<std::string_view> first_keys,
                        absl::FunctionRef<Status(const Entry&)> visit) const {
@@ -309,21 +322,22 @@ class SchemaParser {
   struct DeclaredColumn {
     ColumnType type = ColumnType::kCategorical;
     bool is_list = false;
+    bool is_sequence = false;
     bool is_optional = false;
     std::string table;
     pb::InferredColumn inferred;
     pb::ColumnProfile profile;
+    pb::ListRule list_rule;
   };
 
   Status parse_column_type(const Entry& entry, DeclaredColumn& column) const {
-    if (entry.value.IsScalar() && entry.value.Scalar() == "sequence") {
-      return make_value_error(entry, "sequences are not supported; a list keeps no order");
-    }
     Choices<ColumnType> types = kValueTypes;
-    types.insert(types.end(),
-                 {{"list", ColumnType::kCategorical}, {"passthrough", ColumnType::kIgnored}});
+    types.insert(types.end(), {{"list", ColumnType::kCategorical},
+                               {"sequence", ColumnType::kCategorical},
+                               {"passthrough", ColumnType::kIgnored}});
     ASSIGN_OR_RETURN(column.type, parse_choice(entry, types));
-    column.is_list = entry.value.Scalar() == "list";
+    column.is_sequence = entry.value.Scalar() == "sequence";
+    column.is_list = column.is_sequence || entry.value.Scalar() == "list";
     return {};
   }
 
@@ -346,9 +360,9 @@ class SchemaParser {
       return {};
     }
     if (entry.key != "true_text") {
-      return make_key_error(entry,
-                            fmt::format("optional, table, duration_unit, true_text, float32, {}",
-                                        fmt::join(keys, ", ")));
+      return make_key_error(
+          entry, fmt::format("{}optional, table, duration_unit, true_text, float32, {}",
+                             column.is_list ? "elements, pooling, " : "", fmt::join(keys, ", ")));
     }
     ASSIGN_OR_RETURN(const std::string text, parse_text(entry));
     const data::BooleanSpelling* spelling = data::find_boolean_spelling(text);
@@ -370,16 +384,18 @@ class SchemaParser {
     } else if (entry.key == "elements" && column.is_list) {
       ASSIGN_OR_RETURN(column.type, parse_choice(entry, kValueTypes));
     } else if (entry.key == "pooling" && column.is_list) {
-      if (entry.value.IsScalar() && entry.value.Scalar() == "sum") return {};
-      return make_value_error(entry, "only sum is supported");
+      ASSIGN_OR_RETURN(const bool is_mean, parse_choice(entry, kPoolings));
+      if (is_mean && column.type == ColumnType::kReal)
+        return make_value_error(entry, "with elements: real, expected sum");
+      column.list_rule.set_is_mean(is_mean);
+    } else if (entry.key == "max_length") {
+      if (!column.is_sequence) return make_value_error(entry, "it requires type: sequence");
+      ASSIGN_OR_RETURN(const int max_length, parse_count(entry, kMaxSequenceLength));
+      column.list_rule.set_max_length(max_length);
     } else if (column.type == ColumnType::kCategorical) {
       return parse_category_attribute(entry, column);
     } else if (entry.key == "mantissa_bits" && column.type == ColumnType::kNumeric) {
-      int bit_count = 0;
-      if (!absl::SimpleAtoi(entry.value.Scalar(), &bit_count) || bit_count < 1 ||
-          bit_count > data::kMantissaBitCount) {
-        return make_value_error(entry, "expected an integer in [1, 23]");
-      }
+      ASSIGN_OR_RETURN(const int bit_count, parse_count(entry, data::kMantissaBitCount));
       column.inferred.set_mantissa_bit_count(bit_count);
     } else {
       return make_key_error(entry, "optional, duration_unit or, if numeric, mantissa_bits");
@@ -402,6 +418,8 @@ class SchemaParser {
     RETURN_IF_ERROR(visit_entries(entry, {"type", "elements"}, [&](const Entry& attribute) {
       return parse_attribute(attribute, column);
     }));
+    if (column.is_sequence && column.list_rule.max_length() == 0)
+      return make_value_error(entry, "a sequence requires max_length");
     add_column(name, std::move(column));
     return {};
   }
@@ -416,6 +434,10 @@ class SchemaParser {
       shared.set_table(column.table);
     }
     if (column.is_list) schema_.add_list_columns(name);
+    if (column.list_rule.ByteSizeLong() > 0) {
+      column.list_rule.set_name(name);
+      *schema_.add_list_rules() = std::move(column.list_rule);
+    }
     if (column.type == ColumnType::kReal) schema_.add_real_columns(name);
     if (column.inferred.ByteSizeLong() > 0) {
       column.inferred.set_name(name);

@@ -46,12 +46,15 @@ bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& 
       if (added_names.contains(name) && !present_names.contains(name)) *typed_names->Add() = name;
     }
   }
-  for (const pb::InferredColumn& column : source_schema.inferred_columns()) {
-    if (added_names.contains(column.name())) *schema.add_inferred_columns() = column;
-  }
-  for (const pb::ColumnProfile& profile : source_schema.profiles()) {
-    if (added_names.contains(profile.name())) *schema.add_profiles() = profile;
-  }
+  const auto copy_added_columns = [&](const auto& source_columns, auto& columns) {
+    for (const auto& column : source_columns) {
+      if (added_names.contains(column.name())) *columns.Add() = column;
+    }
+  };
+  copy_added_columns(source_schema.inferred_columns(), *schema.mutable_inferred_columns());
+  copy_added_columns(source_schema.profiles(), *schema.mutable_profiles());
+  copy_added_columns(source_schema.column_tables(), *schema.mutable_column_tables());
+  copy_added_columns(source_schema.list_rules(), *schema.mutable_list_rules());
   return true;
 }
 

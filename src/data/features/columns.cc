@@ -131,6 +131,11 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
     column.is_list = true;
     column.splits_numpy_arrays = schema.reading_version() >= 3;
   }
+  for (const pb::ListRule& rule : schema.list_rules()) {
+    Column& column = table.get_column(rule.name());
+    column.max_length = rule.max_length();
+    column.is_mean = rule.is_mean();
+  }
   for (const pb::ColumnTable& shared : schema.column_tables()) {
     Column& column = table.get_column(shared.name());
     column.table = convert_to_lowercase(shared.table());

@@ -52,6 +52,9 @@ struct Column {
   uint32_t duration_unit_ns = 0;
   std::string unused_separators = {};
   std::string table = {};  // In lowercase. If set, seed is its hash.
+  // See pb::ListRule.
+  uint32_t max_length = 0;
+  bool is_mean = false;
 
   bool is_label() const { return type <= ColumnType::kFurtherLabel; }
   bool is_feature() const { return type > ColumnType::kIgnored; }

@@ -11,7 +11,7 @@ namespace {
 auto get_key_rules(const Column& column) {
   return std::tuple(column.type, column.is_list, column.bucket_shift, column.boolean_spelling,
                     column.buckets_fractions, column.has_times, column.ignores_leading_zeros,
-                    column.has_numbers, column.table);
+                    column.has_numbers, column.table, column.max_length, column.is_mean);
 }
 
 }  // namespace
@@ -53,6 +53,7 @@ void merge_given_schema(pb::InputSchema given_schema, pb::InputSchema& schema) {
   remove_elements(*given_schema.mutable_inferred_columns(), has_known_name);
   remove_elements(*given_schema.mutable_profiles(), has_known_name);
   remove_elements(*given_schema.mutable_column_tables(), has_known_name);
+  remove_elements(*given_schema.mutable_list_rules(), has_known_name);
   if (!given_schema.headerless_columns().empty()) schema.clear_headerless_columns();
   // A name with commas stays one name.
   if (!given_schema.label_column().empty() &&

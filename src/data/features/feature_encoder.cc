@@ -243,14 +243,6 @@ Status FeatureEncoder::add_cell(size_t column_index, const Cell& cell, BatchBuil
   return {};
 }
 
-Status FeatureEncoder::add_element(size_t column_index, const Cell& element,
-                                   BatchBuilder& builder) {
-  features_.clear();
-  RETURN_IF_ERROR(encode_element(column_index, element, features_));
-  add_features(column_index, features_, builder);
-  return {};
-}
-
 [[gnu::noinline]] Status FeatureEncoder::finish_row(BatchBuilder& builder) {
   if (std::isnan(labels_.front()) && labels_.size() == 1 && label_type_ != pb::LABEL_IGNORED)
     return make_label_error("", label_type_);
@@ -395,7 +387,12 @@ void FeatureEncoder::add_features(size_t column_index, std::span<const Feature> 
                                   BatchBuilder& builder) {
   const Column& column = columns_[column_index];
   if (column.is_feature()) {
-    for (const Feature& feature : features) builder.add_feature(feature.key, feature.value);
+    if (column.max_length > 0 && features.size() > column.max_length)
+      features = features.last(column.max_length);
+    const float factor =
+        column.is_mean && !features.empty() ? 1 / static_cast<float>(features.size()) : 1;
+    for (const Feature& feature : features)
+      builder.add_feature(feature.key, factor * feature.value);
     builder.assign_field(column.field_index);
     if (!is_crossed_[column_index]) return;
     std::vector<Feature>& crossed_features = crossed_features_[column_index];

@@ -63,9 +63,6 @@ class FeatureEncoder {
   // Text in a list column is split into elements.
   Status add_cell(size_t column_index, const Cell& cell, BatchBuilder& builder);
 
-  // Adds one element of a list that the caller has split.
-  Status add_element(size_t column_index, const Cell& element, BatchBuilder& builder);
-
   // Adds the crosses and ends the row.
   Status finish_row(BatchBuilder& builder);
 
@@ -76,8 +73,8 @@ class FeatureEncoder {
   // has none of several labels.
   bool add_unquoted_row(std::string_view row, char separator, BatchBuilder& builder);
 
-  // add_cell and add_element in two steps, for columnar input whose values repeat. The first two
-  // append to features.
+  // add_cell in two steps, for values that repeat, and for the elements of a list that the caller
+  // has split. The first two append to features. The third takes those of a whole cell.
   Status encode_cell(size_t column_index, const Cell& cell, std::vector<Feature>& features) const;
   Status encode_element(size_t column_index, const Cell& element,
                         std::vector<Feature>& features) const;

@@ -46,6 +46,8 @@ std::string describe_type(const Column& column) {
     text += fmt::format(" with {} mantissa bits", kMantissaBitCount - column.bucket_shift);
   }
   if (column.is_list) text += " list";
+  if (column.max_length > 0) text += fmt::format(" with max_length {}", column.max_length);
+  if (column.is_mean) text += " with mean pooling";
   return column.table.empty() ? text : text + " of table " + quote_text(column.table);
 }
 
@@ -149,6 +151,7 @@ pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
   remove_elements(*schema.mutable_inferred_columns(), has_dropped_name);
   remove_elements(*schema.mutable_alphabets(), has_dropped_name);
   remove_elements(*schema.mutable_column_tables(), has_dropped_name);
+  remove_elements(*schema.mutable_list_rules(), has_dropped_name);
   remove_elements(*schema.mutable_profiles(), has_dropped_name);
   const std::vector<std::string> field_names = list_field_names(model_schema);
   schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());

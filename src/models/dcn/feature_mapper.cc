@@ -9,6 +9,9 @@
 namespace spotps::models::dcn {
 namespace {
 
+// So that no row's input is far beyond the others'.
+constexpr float kMaxSummedCount = 4;
+
 // Linear near 0 and logarithmic far from it, with 1 unchanged. Cross layers raise their input to a
 // power, so it must be bounded.
 float compress_value(float value) {
@@ -19,30 +22,16 @@ float compress_value(float value) {
                             kAsinhOfOne);
 }
 
-// A field with more than kMaxSummedCount features is that many times their mean, so that no row's
-// input is far beyond the others'.
-void limit_field_sums(std::span<const uint32_t> row_offsets, FeatureMapper::Buffers& buffers) {
-  constexpr uint32_t kMaxSummedCount = 4;
-  uint32_t* const sizes = buffers.field_sizes.data();
-  for (size_t row = 0; row + 1 < row_offsets.size(); ++row) {
-    const auto fields = std::span(buffers.fields)
-                            .subspan(row_offsets[row], row_offsets[row + 1] - row_offsets[row]);
-    uint32_t max_size = 0;
-    for (const uint32_t field : fields) max_size = std::max(max_size, ++sizes[field]);
-    for (size_t index = 0; max_size > kMaxSummedCount && index < fields.size(); ++index) {
-      buffers.values[row_offsets[row] + index] *=
-          std::min(float{kMaxSummedCount} / static_cast<float>(sizes[fields[index]]), 1.0F);
-    }
-    for (const uint32_t field : fields) sizes[field] = 0;
-  }
-}
-
 }  // namespace
 
 FeatureMapper::FeatureMapper(const pb::DcnSettings& settings)
     : field_source_(settings.field_source()),
       field_count_(count_fields(settings)),
+      max_summed_counts_(field_count_ + 1, kMaxSummedCount),
       default_value_scale_(settings.default_value_scale()) {
+  for (const uint32_t field : settings.mean_field_indexes()) {
+    if (field < field_count_) max_summed_counts_[field] = 1;
+  }
   for (int index = 0; index < settings.scaled_keys_size(); ++index) {
     value_scales_[settings.scaled_keys(index)] = settings.value_scales(index);
   }
@@ -59,20 +48,38 @@ uint32_t FeatureMapper::find_field(const data::ExampleBatch& batch, size_t offse
   }
 }
 
+void FeatureMapper::limit_field_sums(std::span<const uint32_t> row_offsets,
+                                     Buffers& buffers) const {
+  uint32_t* const sizes = buffers.field_sizes.data();
+  for (size_t row = 0; row + 1 < row_offsets.size(); ++row) {
+    const auto fields = std::span(buffers.fields)
+                            .subspan(row_offsets[row], row_offsets[row + 1] - row_offsets[row]);
+    uint32_t max_size = 0;
+    for (const uint32_t field : fields) max_size = std::max(max_size, ++sizes[field]);
+    for (size_t index = 0; max_size > 1 && index < fields.size(); ++index) {
+      const uint32_t field = fields[index];
+      buffers.values[row_offsets[row] + index] *=
+          std::min(max_summed_counts_[field] / static_cast<float>(sizes[field]), 1.0F);
+    }
+    for (const uint32_t field : fields) sizes[field] = 0;
+  }
+}
+
 data::ExampleBatch FeatureMapper::map_batch(data::ExampleBatch batch, Buffers& buffers) const {
   const size_t feature_count = batch.keys.size();
   buffers.fields.resize(feature_count);
   buffers.values.assign(feature_count, 1);
+  for (size_t offset = 0; offset < feature_count; ++offset) {
+    buffers.fields[offset] = std::min(find_field(batch, offset), field_count_);
+  }
   if (!batch.values.empty() || !value_scales_.empty() || default_value_scale_ != 1) {
     for (size_t offset = 0; offset < feature_count; ++offset) {
+      if (is_mean_field(buffers.fields[offset])) continue;
       const auto entry = value_scales_.find(batch.keys[offset]);
       const float scale = entry == value_scales_.end() ? default_value_scale_ : entry->second;
       buffers.values[offset] =
           compress_value((batch.values.empty() ? 1 : batch.values[offset]) / scale);
     }
-  }
-  for (size_t offset = 0; offset < feature_count; ++offset) {
-    buffers.fields[offset] = std::min(find_field(batch, offset), field_count_);
   }
   buffers.field_sizes.resize(field_count_ + 1);
   limit_field_sums(batch.row_offsets, buffers);

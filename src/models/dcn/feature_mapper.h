@@ -26,13 +26,21 @@ class FeatureMapper {
   // Returns the field of the feature at offset, which may be one that the model lacks.
   uint32_t find_field(const data::ExampleBatch& batch, size_t offset) const;
 
+  bool is_mean_field(uint32_t field) const {
+    return field < field_count_ && max_summed_counts_[field] == 1;
+  }
+
   // Returns batch with a field and a value for every feature. One in an unknown field has the value
   // 0. With FIELDS_FROM_INPUT, the features of a batch without fields have the value NaN.
   data::ExampleBatch map_batch(data::ExampleBatch batch, Buffers& buffers) const;
 
  private:
+  void limit_field_sums(std::span<const uint32_t> row_offsets, Buffers& buffers) const;
+
   pb::FieldSource field_source_;
   uint32_t field_count_;
+  // By field, and one for unknown fields. A field with more features is that many times their mean.
+  std::vector<float> max_summed_counts_;
   absl::flat_hash_map<uint64_t, float> value_scales_;
   float default_value_scale_;
 };

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "data/features/columns.h"
 #include "data/input_files.h"
 #include "models/custom/custom_manifest.h"
 #include "models/dcn/dense_layout.h"
@@ -156,6 +157,12 @@ Result<pb::DcnSettings> plan_network(const ShapeOptions& options, const pb::Mani
   settings.mutable_further_logit_offsets()->Resize(further_label_count, 0);
   settings.set_field_source(choose_field_source(manifest, initial_settings));
   RETURN_IF_ERROR(add_fields(manifest, settings));
+  for (const data::Column& column : data::make_feature_columns(manifest.schema())) {
+    if (column.is_mean &&
+        std::ranges::count(settings.mean_field_indexes(), column.field_index) == 0) {
+      settings.add_mean_field_indexes(column.field_index);
+    }
+  }
   RETURN_IF_ERROR(validate_shape(settings));
   if (initial_settings == nullptr) choose_dense_layout(settings);
   return settings;

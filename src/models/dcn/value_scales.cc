@@ -42,9 +42,9 @@ Status add_value_scales(const pb::Manifest& manifest, uint32_t first_field,
   absl::flat_hash_map<uint64_t, std::vector<float>> magnitudes;
   const auto add_batch = [&](const data::ExampleBatch& batch) {
     for (size_t offset = 0; offset < batch.values.size(); ++offset) {
-      const bool is_new =
-          mapper.find_field(batch, offset) >= first_field || is_reset(batch.keys[offset]);
-      if (!is_new || batch.values[offset] == 0) continue;
+      const uint32_t field = mapper.find_field(batch, offset);
+      const bool is_new = field >= first_field || is_reset(batch.keys[offset]);
+      if (!is_new || mapper.is_mean_field(field) || batch.values[offset] == 0) continue;
       magnitudes[batch.keys[offset]].push_back(std::abs(batch.values[offset]));
     }
   };

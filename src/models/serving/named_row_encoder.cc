@@ -250,17 +250,19 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
       value = std::string_view(buffer = *std::move(text));
     return value;
   };
+  features_.clear();
   for (const data::Cell& element : cell.elements) {
-    RETURN_IF_ERROR(encoder_.add_element(column_index, convert_value(element), builder));
+    RETURN_IF_ERROR(encoder_.encode_element(column_index, convert_value(element), features_));
   }
   const data::Cell value = convert_value(cell.value);
-  Status status = encoder_.add_cell(column_index, value, builder);
+  Status status = encoder_.encode_cell(column_index, value, features_);
   // Text that may be a joined list is one element if the model was trained on that element.
-  if (status.ok() || encoder_.get_columns()[column_index].unused_separators.empty() ||
-      !std::holds_alternative<std::string_view>(value) || !has_feature(column_index, value)) {
-    return status;
+  if (!status.ok() && !encoder_.get_columns()[column_index].unused_separators.empty() &&
+      std::holds_alternative<std::string_view>(value) && has_feature(column_index, value)) {
+    status = encoder_.encode_element(column_index, value, features_);
   }
-  return encoder_.add_element(column_index, value, builder);
+  if (status.ok()) encoder_.add_features(column_index, features_, builder);
+  return status;
 }
 
 Status NamedRowEncoder::check_no_column_is_omitted(std::span<const Cell> row,

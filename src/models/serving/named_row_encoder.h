@@ -43,6 +43,7 @@ class NamedRowEncoder {
   Status check_no_column_is_omitted(std::span<const Cell> row, std::string_view unknown_name) const;
 
   data::FeatureEncoder encoder_;
+  std::vector<data::Feature> features_;  // Of one cell.
   std::vector<std::string> column_names_;
   pb::InputFormat format_;
   bool is_version_0_csv_;

@@ -76,6 +76,7 @@ void plan_value_ranges(const JobOptions& options, const SampledRows& sample, pb:
                        pb::JobSpec& spec) {
   pb::ValueRanges& ranges = *workload.mutable_model()->mutable_value_ranges();
   ranges = measure_value_ranges(sample);
+  remove_mean_ranges(workload.manifest().schema(), ranges);
   std::vector<uint64_t> keys;
   if (options.initial_model) keys = merge_value_ranges(options.initial_model->value_ranges, ranges);
   if (ranges.unlisted_limit() == 0 || data::samples_only_file_starts(workload.manifest())) {

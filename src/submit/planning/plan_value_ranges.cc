@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "data/features/columns.h"
 #include "models/value_ranges.h"
 
 namespace spotps::submit {
@@ -99,6 +100,19 @@ pb::ValueRanges measure_value_ranges(const SampledRows& sample) {
   const float limit = get_limit(unlisted.min_value(), unlisted.max_value());
   if (limit > (has_indicators ? 1 : 0)) ranges.set_unlisted_limit(limit);
   return ranges;
+}
+
+void remove_mean_ranges(const pb::InputSchema& schema, pb::ValueRanges& ranges) {
+  if (std::ranges::none_of(schema.list_rules(), &pb::ListRule::is_mean)) return;
+  absl::flat_hash_set<uint64_t> real_keys;
+  for (const data::Column& column : data::make_feature_columns(schema)) {
+    if (column.type == data::ColumnType::kReal)
+      real_keys.insert(data::make_hashed_key(column.seed));
+  }
+  data::remove_elements(*ranges.mutable_listed(), [&](const pb::ValueRange& range) {
+    return range.min_value() >= 0 && range.max_value() <= 1 && !real_keys.contains(range.key());
+  });
+  ranges.set_unlisted_limit(std::max(ranges.unlisted_limit(), 1.0F));
 }
 
 std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,

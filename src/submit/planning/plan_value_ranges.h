@@ -12,6 +12,9 @@ namespace spotps::submit {
 // whose values are not all 1. Requires a sample that is not normalized.
 pb::ValueRanges measure_value_ranges(const SampledRows& sample);
 
+// An element of a list with mean pooling may have any value up to 1, whatever the sample shows.
+void remove_mean_ranges(const pb::InputSchema& schema, pb::ValueRanges& ranges);
+
 // Extends ranges by those of the warm-start model. Returns, in ascending order, the keys whose
 // values were tiny and have grown far, so that their huge weights do not apply.
 std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,

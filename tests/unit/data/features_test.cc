@@ -350,7 +350,7 @@ TEST_F(FeaturesTest, TypedCellsHaveTheKeysOfTheirText) {
       {"ID", 7.0},  {"mobile", true}, {"price", 2.5},      {"size", 0.1F},
       {"site", {}}, {"tags", " a"sv}, {"tags", int64_t{3}}};
   for (const auto& [name, cell] : cells) {
-    ASSERT_TRUE(encoder.add_element(encoder.find_column(name).value(), cell, builder).ok());
+    ASSERT_TRUE(encoder.add_cell(encoder.find_column(name).value(), cell, builder).ok());
   }
   ASSERT_TRUE(encoder.finish_row(builder).ok());
   Contents contents;
