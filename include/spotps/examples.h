@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,13 @@
 #include "spotps/status.h"
 
 namespace spotps {
+
+struct FieldInfo {
+  std::string name;      // As in list_field_names.
+  bool is_real = false;  // A row has at most one feature of it, whose value is the cell's number.
+  uint32_t max_length =
+      0;  // Not 0 for a sequence, whose features are in the order of its elements.
+};
 
 // Input rows in compressed sparse row form. A row may have no features, or one key twice.
 struct Examples {
@@ -27,6 +35,8 @@ struct Examples {
   std::vector<uint64_t> distinct_keys;
   uint32_t field_count = 0;  // Of the whole input.
   uint32_t label_count = 1;
+  // By field index. Null, or shorter than field_count, if the input does not name its fields.
+  std::shared_ptr<const std::vector<FieldInfo>> field_infos;
 
   size_t get_row_count() const { return labels.size() / label_count; }
 };

@@ -26,7 +26,7 @@ class InputReader {
   InputReader(pb::Manifest manifest, uint32_t field_count)
       : manifest_(std::move(manifest)),
         reader_(data::make_example_reader(manifest_, {.includes_fields = true})),
-        builder_(manifest_.schema(), field_count) {
+        builder_(models::make_empty_examples(manifest_.schema(), field_count)) {
     const data::PositionRange range = {0, manifest_.position_count()};
     reader_->prefetch_ranges({&range, 1});
   }
@@ -115,8 +115,24 @@ void visit_arrays(Examples& examples, Visitor visit) {
   visit("distinct_keys", examples.distinct_keys);
 }
 
+// Returns the name, is_real and max_length of each field.
+py::list list_fields(const Examples& examples) {
+  py::list fields;
+  if (!examples.field_infos) return fields;
+  for (const FieldInfo& field : *examples.field_infos) {
+    fields.append(py::make_tuple(py::bytes(field.name), field.is_real, field.max_length));
+  }
+  return fields;
+}
+
+std::shared_ptr<Examples> select_fields(const Examples& examples, const Array<uint32_t>& indexes) {
+  return std::make_shared<Examples>(unwrap_result(
+      call_without_gil([&] { return models::select_fields(examples, view_array(indexes)); })));
+}
+
 py::dict copy_arrays(Examples& examples) {
-  py::dict state("field_count"_a = examples.field_count, "label_count"_a = examples.label_count);
+  py::dict state("field_count"_a = examples.field_count, "label_count"_a = examples.label_count,
+                 "field_infos"_a = list_fields(examples));
   visit_arrays(examples, [&]<typename Value>(const char* name, const std::vector<Value>& values) {
     state[name] = make_array<Value>(values);
   });
@@ -127,7 +143,16 @@ py::dict copy_arrays(Examples& examples) {
 Examples restore_examples(const py::dict& state) {
   Examples examples;
   examples.field_count = state["field_count"].cast<uint32_t>();
-  if (state.contains("label_count")) examples.label_count = state["label_count"].cast<uint32_t>();
+  if (state.contains("label_count")) {  // Pickles of releases before 0.5.0 lack these two.
+    examples.label_count = state["label_count"].cast<uint32_t>();
+    std::vector<FieldInfo> fields;
+    for (const py::handle field : state["field_infos"]) {
+      const auto [name, is_real, max_length] =
+          field.cast<std::tuple<std::string, bool, uint32_t>>();
+      fields.push_back({name, is_real, max_length});
+    }
+    examples.field_infos = std::make_shared<std::vector<FieldInfo>>(std::move(fields));
+  }
   visit_arrays(examples, [&]<typename Value>(const char* name, std::vector<Value>& values) {
     const auto array = state[name].cast<Array<Value>>();
     values.assign(array.data(), array.data() + array.size());
@@ -143,6 +168,8 @@ void bind_examples(py::module_& module) {
       .def("copy_arrays", &copy_arrays)
       .def_readonly("field_count", &Examples::field_count)
       .def_readonly("label_count", &Examples::label_count)
+      .def("list_fields", &list_fields)
+      .def("select_fields", &select_fields)
       .def("get_row_count", &Examples::get_row_count)
       .def("copy_labels", make_array_getter(&Examples::labels))
       .def("copy_weights", make_array_getter(&Examples::weights))

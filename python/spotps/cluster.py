@@ -58,6 +58,7 @@ class Job:
     init_model: str | os.PathLike[str] | None = None
     data: Locations = ()
     validation: Locations = ()
+    schema: str | os.PathLike[str] | None = None  # The path of a file for `--schema`.
 
     def format_arguments(self) -> list[str]:
         arguments = ["--model=custom", f"--staleness={self.staleness_bound}",
@@ -71,6 +72,8 @@ class Job:
             arguments.append(f"--clocks={self.clock_count}")
         if self.init_model is not None:
             arguments.append(f"--init-model={os.fspath(self.init_model)}")
+        if self.schema is not None:
+            arguments.append(f"--schema={os.fspath(self.schema)}")
         return arguments
 
 

@@ -7,7 +7,7 @@ import os
 import tempfile
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from typing import Any, Union
+from typing import Any, NamedTuple, Union
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +17,13 @@ from spotps.model import Model
 
 Locations = Union[str, "os.PathLike[str]", Sequence[Union[str, "os.PathLike[str]"]]]
 Names = Union[str, Sequence[str]]
+Fields = Union[str, int, Sequence[Union[str, int]]]
+
+
+class FieldInfo(NamedTuple):
+    name: str  # A column, or the columns of a cross joined by commas; "" for LIBSVM.
+    is_real: bool = False
+    max_length: int = 0  # Not 0 for a sequence.
 
 
 class Examples:
@@ -32,7 +39,8 @@ class Examples:
 
     def __getstate__(self) -> dict[str, Any]:
         # Pickle protocols 0 and 1 abort in a pybind11 class, so pickle receives only its arrays.
-        return {**vars(self), "_native_examples": self._native_examples.copy_arrays()}
+        return {**vars(self), "_native_examples": self._native_examples.copy_arrays(),
+                "_selections": {}}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _native_examples=_native.Examples(state["_native_examples"]))
@@ -79,6 +87,38 @@ class Examples:
         """distinct_keys[key_indexes] equals keys."""
         return self._native_examples.copy_key_indexes().astype(np.int64)
 
+    @cached_property
+    def field_infos(self) -> tuple[FieldInfo, ...]:
+        """By field index."""
+        infos = [FieldInfo(name.decode(errors="surrogateescape"), is_real, max_length)
+                 for name, is_real, max_length in self._native_examples.list_fields()]
+        return (*infos[:self.field_count], *[FieldInfo("")] * (self.field_count - len(infos)))
+
+    def select_fields(self, fields: Fields) -> Examples:
+        """Returns the rows with only these fields, in this order. Each is a name or an index."""
+        key = tuple(list_fields(fields))
+        if key not in self._selections:
+            indexes = np.array([self._find_field(field) for field in key], np.uint32)
+            self._selections[key] = Examples(self._native_examples.select_fields(indexes))
+        return self._selections[key]
+
+    @cached_property
+    def _selections(self) -> dict[tuple[str | int, ...], Examples]:
+        return {}
+
+    @cached_property
+    def _field_indexes(self) -> dict[str | int, int]:
+        return {name: index for index, info in enumerate(self.field_infos)
+                for name in (info.name.lower() or index, index)}
+
+    def _find_field(self, field: str | int) -> int:
+        index = self._field_indexes.get(field.lower() if isinstance(field, str) else field)
+        if index is None:
+            names = ", ".join(info.name for info in self.field_infos if info.name)
+            raise ValueError(f"field is {field!r}; expected an index below {self.field_count}"
+                             + (f" or one of: {names}" if names else ""))
+        return index
+
     def sum_rows_by_field(self, rows: NDArray[np.float32]) -> NDArray[np.float32]:
         """Maps the rows of distinct_keys to [len(self), field_count, dimension]: the sum of each
         field's rows, each times its feature's value. An empty field gives zeros."""
@@ -91,6 +131,11 @@ class Examples:
         sums = np.empty((len(self.distinct_keys), gradients.shape[-1]), np.float32)
         self._native_examples.sum_gradients_by_key(gradients.shape[-1], gradients, sums)
         return sums
+
+
+def list_fields(fields: Fields) -> list[str | int]:
+    """A single name is not split, because that of a cross has commas."""
+    return [fields] if isinstance(fields, (str, int)) else list(fields)
 
 
 def list_locations(locations: Locations) -> list[str]:

@@ -38,8 +38,8 @@ class CustomModel final : public Model {
   bool uses_fields() const override { return true; }
   std::unique_ptr<input::RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
                                                       const pb::Workload& workload) const override {
-    return std::make_unique<ExamplesBuilder>(workload.manifest().schema(),
-                                             workload.model().field_count());
+    return std::make_unique<ExamplesBuilder>(
+        make_empty_examples(workload.manifest().schema(), workload.model().field_count()));
   }
   Result<std::unique_ptr<UnitTrainer>> make_trainer(
       const pb::JobSpec& spec, const pb::Workload& /*workload*/) const override {

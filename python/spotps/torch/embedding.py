@@ -6,7 +6,7 @@ import functools
 import sys
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 import torch
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from spotps.arrays import convert_keys
 from spotps.cluster import Table
 from spotps.errors import Error
-from spotps.examples import Examples
+from spotps.examples import Examples, Fields, list_fields
 from spotps.job_info import find_table
 from spotps.torch.dense_rows import Keys, Values
 from spotps.torch.table_module import ROWS_NAME, TableModule
@@ -26,6 +26,8 @@ DEFAULT_INITIAL_STDDEV = 0.01
 # The size of an embedding's parameter at the start of a unit whose keys are unknown.
 SPARE_VALUE_COUNT = 1 << 16
 RELEASE_4_PARAMETER_NAME = "table_rows_placeholder"
+
+Output = TypeVar("Output")
 
 
 @dataclass
@@ -139,7 +141,7 @@ class SparseModule(TableModule):
             raise Error(f"the parameter of table {self.table!r} was replaced inside train_unit")
         return self._rows
 
-    def _run_eagerly(self, function: Callable[[Any], torch.Tensor], inputs: Any) -> torch.Tensor:
+    def _run_eagerly(self, function: Callable[[Any], Output], inputs: Any) -> Output:
         """Returns function(inputs), whose lookups no graph can represent."""
         if torch.jit.is_tracing():
             raise Error(f"the embedding of table {self.table!r} cannot be traced or exported, "
@@ -218,20 +220,71 @@ class LinearMap(torch.autograd.Function):
         return LinearMap.apply(gradients[0], *context.backward_functions), None, None
 
 
-class FieldEmbedding(SparseModule):
-    """Maps Examples to a CPU tensor of shape [rows, field_count, dimension].
+class ExamplesModule(SparseModule):
+    """Looks up the features of some fields of Examples. The unit pulls them before the pass."""
 
-    A field's vector is the sum of its features' rows, each times the feature's value.
-    """
+    fields: list[str | int] | None = None  # None stands for all.
 
     def list_known_keys(self, unit: Unit) -> NDArray[np.uint64] | None:
-        return unit.examples.distinct_keys if unit.job.field_count > 0 else None
+        if unit.job.field_count == 0:
+            return None
+        return self._select_fields(unit.examples).distinct_keys
+
+    def _select_fields(self, examples: Examples) -> Examples:
+        return examples if self.fields is None else examples.select_fields(self.fields)
+
+    def _look_up_features(self, examples: Examples) -> torch.Tensor:
+        return self._look_up_rows(examples.distinct_keys, lambda: np.bincount(examples.key_indexes))
+
+
+class FieldEmbedding(ExamplesModule):
+    """Maps Examples to a CPU tensor of shape [rows, fields, dimension].
+
+    A field's vector is the sum of its features' rows, each times the feature's value. fields has
+    the names or indexes of the fields to embed, in that order; by default all.
+    """
+
+    def __init__(self, table: str, dimension: int | None = None, *, fields: Fields | None = None,
+                 **options: Any) -> None:
+        super().__init__(table, dimension, **options)
+        self.fields = None if fields is None else list_fields(fields)
 
     def forward(self, examples: Examples) -> torch.Tensor:
         return self._run_eagerly(self._embed_fields, examples)
 
     def _embed_fields(self, examples: Examples) -> torch.Tensor:
-        rows = self._look_up_rows(examples.distinct_keys, lambda: np.bincount(examples.key_indexes))
-        sums: torch.Tensor = LinearMap.apply(rows, examples.sum_rows_by_field,
-                                             examples.sum_gradients_by_key)
+        examples = self._select_fields(examples)
+        sums: torch.Tensor = LinearMap.apply(
+            self._look_up_features(examples), examples.sum_rows_by_field,
+            examples.sum_gradients_by_key)
         return sums
+
+
+class SequenceEmbedding(ExamplesModule):
+    """Maps Examples to the rows of one sequence column's elements, and to their counts.
+
+    The first CPU tensor has the shape [rows, max_length, dimension], with the elements in order and
+    then zeros. The second is int64 [rows]. The column's pooling does not apply.
+    """
+
+    def __init__(self, table: str, dimension: int | None = None, *, field: str | int,
+                 **options: Any) -> None:
+        super().__init__(table, dimension, **options)
+        self.fields = [field]
+
+    def forward(self, examples: Examples) -> tuple[torch.Tensor, torch.Tensor]:
+        return self._run_eagerly(self._embed_elements, examples)
+
+    def _embed_elements(self, examples: Examples) -> tuple[torch.Tensor, torch.Tensor]:
+        examples = self._select_fields(examples)
+        name, _, max_length = examples.field_infos[0]
+        if max_length == 0:
+            raise ValueError(f"field {name!r} is no sequence; expected a column with `type: "
+                             "sequence` in the schema")
+        rows = self._look_up_features(examples)
+        lengths = np.diff(examples.offsets)
+        indexes = np.full((len(examples), max_length), len(rows))
+        indexes[np.arange(max_length) < lengths[:, None]] = examples.key_indexes
+        padded_rows = torch.nn.functional.pad(rows, (0, 0, 0, 1))
+        elements = padded_rows.index_select(0, torch.from_numpy(indexes.ravel()))
+        return elements.view(*indexes.shape, rows.shape[1]), torch.from_numpy(lengths)

@@ -78,10 +78,29 @@ def allow_single_row(network: torch.nn.Module, cleanup: contextlib.ExitStack) ->
             cleanup.enter_context(module.register_forward_pre_hook(select_mode))
 
 
-def pull_known_rows(modules: list[TableModule], unit: Unit) -> dict[str, NDArray[Any]]:
-    """Returns the rows of the known keys by table, in one round trip."""
-    known_keys = {module.table: (keys, module.count_quantized_keys(unit)) for module in modules
-                  if (keys := module.list_known_keys(unit)) is not None}
+def pull_known_rows(modules: list[TableModule], unit: Unit) -> list[dict[str, NDArray[Any]]]:
+    """Returns the rows of each module's known keys by table. It pulls each row once."""
+    module_keys = [module.list_known_keys(unit) for module in modules]
+    known_keys: dict[str, tuple[NDArray[np.uint64], int]] = {}
+    for module, keys in zip(modules, module_keys):
+        if keys is None:
+            continue
+        if module.table in known_keys and known_keys[module.table][0] is not keys:
+            keys = np.union1d(known_keys[module.table][0], keys)
+        known_keys[module.table] = keys, module.count_quantized_keys(unit)
+    rows = pull_tables(known_keys, unit)
+
+    def select_rows(table: str, keys: NDArray[np.uint64]) -> NDArray[Any]:
+        table_keys = known_keys[table][0]
+        return rows[table] if keys is table_keys else rows[table][np.searchsorted(table_keys, keys)]
+
+    return [{} if keys is None else {module.table: select_rows(module.table, keys)}
+            for module, keys in zip(modules, module_keys)]
+
+
+def pull_tables(known_keys: dict[str, tuple[NDArray[np.uint64], int]],
+                unit: Unit) -> dict[str, NDArray[Any]]:
+    """Pulls in one round trip. known_keys has each table's keys and its count of quantized ones."""
     rows, requests, outputs = {}, [], []
     for name, (keys, quantized_count) in known_keys.items():
         table = find_table(unit.job.tables, name)
@@ -105,7 +124,7 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
     modules = list_table_modules(network)
     check_parameters_are_stored(network, modules)
     unstored_names = list_unstored_statistics(network, modules)
-    rows = pull_known_rows(modules, unit)
+    module_rows = pull_known_rows(modules, unit)
     with contextlib.ExitStack() as cleanup:
         if unit.is_validation:
             for submodule in network.modules():
@@ -113,7 +132,7 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
             network.eval()
         elif unit.job.field_count > 0 and len(unit.examples) == 1:
             allow_single_row(network, cleanup)
-        for module in modules:
+        for module, rows in zip(modules, module_rows):
             cleanup.callback(module.detach_source)
             module.attach_unit(unit, rows)
         yield

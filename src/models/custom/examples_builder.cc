@@ -1,6 +1,6 @@
 #include "models/custom/examples_builder.h"
 
-#include "data/features/label_columns.h"
+#include "data/features/columns.h"
 
 namespace spotps::models {
 namespace {
@@ -13,10 +13,24 @@ void append_values(std::span<const Value> source, size_t count, Value default_va
   target.insert(target.end(), source.begin(), source.end());
 }
 
+std::vector<FieldInfo> describe_fields(const pb::InputSchema& schema) {
+  std::vector<FieldInfo> fields;
+  for (std::string& name : data::list_field_names(schema)) fields.push_back({std::move(name)});
+  for (const data::Column& column : data::make_feature_columns(schema)) {
+    if (!column.is_feature() || column.field_index >= fields.size()) continue;
+    fields[column.field_index].is_real = column.type == data::ColumnType::kReal && !column.is_list;
+    fields[column.field_index].max_length = column.max_length;
+  }
+  return fields;
+}
+
 }  // namespace
 
-ExamplesBuilder::ExamplesBuilder(const pb::InputSchema& schema, uint32_t field_count)
-    : field_count_(field_count), label_count_(data::count_labels(schema)) {}
+Examples make_empty_examples(const pb::InputSchema& schema, uint32_t field_count) {
+  return {.field_count = field_count,
+          .label_count = static_cast<uint32_t>(data::count_labels(schema)),
+          .field_infos = std::make_shared<std::vector<FieldInfo>>(describe_fields(schema))};
+}
 
 void ExamplesBuilder::append_batch(const data::ExampleBatch& batch) {
   run_.bad_row_count += batch.bad_row_count;
@@ -25,8 +39,8 @@ void ExamplesBuilder::append_batch(const data::ExampleBatch& batch) {
   const size_t first_feature = examples.keys.size();
   SPOTPS_CHECK(batch.fields.size() == batch.keys.size());
   // A reader that ignores several labels gives none.
-  append_values(label_count_ == 1 ? batch.labels : batch.all_labels,
-                batch.get_row_count() * label_count_, 0.0F, examples.labels);
+  append_values(examples.label_count == 1 ? batch.labels : batch.all_labels,
+                batch.get_row_count() * examples.label_count, 0.0F, examples.labels);
   append_values(batch.weights, batch.get_row_count(), 1.0F, examples.weights);
   for (const uint32_t offset : batch.row_offsets.subspan(1)) {
     examples.offsets.push_back(first_feature + offset);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "data/manifest.pb.h"
 #include "input/run_builder.h"
 #include "models/training/key_indexer.h"
 #include "spotps/examples.h"
@@ -12,14 +13,16 @@ struct CustomRun {
   std::vector<std::string> slice_values = {};  // For each row, if the input has --slice-by.
 };
 
+// Returns no rows, with the description of the input's labels and fields.
+Examples make_empty_examples(const pb::InputSchema& schema, uint32_t field_count);
+
 // The builder of a custom model, whose prepared runs are CustomRun. Batches must have fields.
 class ExamplesBuilder final : public input::RunBuilder {
  public:
-  ExamplesBuilder(const pb::InputSchema& schema, uint32_t field_count);
+  // Takes a result of make_empty_examples.
+  explicit ExamplesBuilder(Examples empty_examples) : empty_examples_(std::move(empty_examples)) {}
 
-  void start_run(uint64_t /*expected_entry_count*/) override {
-    run_ = {{.field_count = field_count_, .label_count = label_count_}};
-  }
+  void start_run(uint64_t /*expected_entry_count*/) override { run_ = {empty_examples_}; }
   void append_batch(const data::ExampleBatch& batch) override;
   Result<input::PreparedRun> finish_run(input::UnitRange units) override;
 
@@ -27,8 +30,7 @@ class ExamplesBuilder final : public input::RunBuilder {
   Examples finish_examples();
 
  private:
-  uint32_t field_count_;
-  uint32_t label_count_;
+  Examples empty_examples_;
   CustomRun run_;
   KeyIndexer indexer_;
 };

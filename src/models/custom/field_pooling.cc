@@ -60,4 +60,41 @@ Status sum_gradients_by_key(const Examples& examples, size_t dimension,
   return {};
 }
 
+Result<Examples> select_fields(const Examples& examples, std::span<const uint32_t> field_indexes) {
+  constexpr uint32_t kUnselected = UINT32_MAX;
+  Examples selected = {
+      .labels = examples.labels, .weights = examples.weights, .label_count = examples.label_count};
+  std::vector<uint32_t> new_fields(examples.field_count, kUnselected);
+  std::vector<FieldInfo> field_infos;
+  for (const uint32_t index : field_indexes) {
+    if (index >= new_fields.size() || new_fields[index] != kUnselected) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "field {} is selected; expected different indexes below {}", index,
+                        examples.field_count);
+    }
+    new_fields[index] = selected.field_count++;
+    const bool has_info = examples.field_infos && index < examples.field_infos->size();
+    field_infos.push_back(has_info ? (*examples.field_infos)[index] : FieldInfo());
+  }
+  selected.field_infos = std::make_shared<std::vector<FieldInfo>>(std::move(field_infos));
+  std::vector<uint32_t> new_key_indexes(examples.distinct_keys.size(), kUnselected);
+  for (size_t row = 0; row < examples.get_row_count(); ++row) {
+    for (size_t feature = examples.offsets[row]; feature < examples.offsets[row + 1]; ++feature) {
+      const uint32_t field = examples.fields[feature];
+      if (field >= new_fields.size() || new_fields[field] == kUnselected) continue;
+      uint32_t& key_index = new_key_indexes[examples.key_indexes[feature]];
+      if (key_index == kUnselected) {
+        key_index = selected.distinct_keys.size();
+        selected.distinct_keys.push_back(examples.keys[feature]);
+      }
+      selected.keys.push_back(examples.keys[feature]);
+      selected.values.push_back(examples.values[feature]);
+      selected.fields.push_back(new_fields[field]);
+      selected.key_indexes.push_back(key_index);
+    }
+    selected.offsets.push_back(selected.keys.size());
+  }
+  return selected;
+}
+
 }  // namespace spotps::models

@@ -19,4 +19,8 @@ Status sum_rows_by_field(const Examples& examples, size_t dimension,
 Status sum_gradients_by_key(const Examples& examples, size_t dimension,
                             std::span<const float> field_sums, std::span<float> key_rows);
 
+// Returns the rows with only the features of these fields, which are numbered in this order.
+// Returns kInvalidArgument if an index is repeated, or is field_count or more.
+Result<Examples> select_fields(const Examples& examples, std::span<const uint32_t> field_indexes);
+
 }  // namespace spotps::models

@@ -22,12 +22,13 @@ uint32_t count_fields(const pb::ModelMetadata& metadata) {
 class Featurizer::Model {
  public:
   explicit Model(const models::StoredModel& model)
-      : schema_(model.get_metadata().input_schema()),
-        field_count_(count_fields(model.get_metadata())),
+      : empty_examples_(models::make_empty_examples(model.get_metadata().input_schema(),
+                                                    count_fields(model.get_metadata()))),
         // The names of LIBSVM's features have a field only if the input was libffm.
         encoders_(
             {model.get_metadata().input_schema(), [this](uint64_t key) { return has_key(key); }},
-            model.get_metadata().input_schema().format() != pb::FORMAT_LIBSVM || field_count_ > 1) {
+            model.get_metadata().input_schema().format() != pb::FORMAT_LIBSVM ||
+                empty_examples_.field_count > 1) {
     if (model.get_metadata().input_schema().format() == pb::FORMAT_LIBSVM) return;
     for (int index = 0; index < model.get_metadata().tables_size(); ++index)
       tables_.push_back(model.get_index(index));
@@ -36,7 +37,7 @@ class Featurizer::Model {
   const models::NamedRowEncoder& get_encoder() const { return encoders_.get_encoder(); }
 
   Result<Examples> encode_rows(std::span<const Row> rows) {
-    models::ExamplesBuilder builder(schema_, field_count_);
+    models::ExamplesBuilder builder(empty_examples_);
     builder.start_run(/*expected_entry_count=*/0);
     std::vector<uint32_t> zero_fields;
     RETURN_IF_ERROR(encoders_.encode_rows(rows, [&](data::ExampleBatch batch) {
@@ -55,8 +56,7 @@ class Featurizer::Model {
     return std::ranges::any_of(tables_, [key](const auto& table) { return table->has_key(key); });
   }
 
-  const pb::InputSchema schema_;
-  const uint32_t field_count_;
+  const Examples empty_examples_;
   std::vector<std::shared_ptr<const models::TableIndex>> tables_;
   models::RowEncoderPool encoders_;
 };
