@@ -57,7 +57,7 @@ void merge_given_schema(pb::InputSchema given_schema, pb::InputSchema& schema) {
   if (!given_schema.headerless_columns().empty()) schema.clear_headerless_columns();
   // A name with commas stays one name.
   if (!given_schema.label_column().empty() &&
-      !equals_ignoring_case(join_label_columns(given_schema), schema.label_column())) {
+      !equals_ignoring_case(join_label_columns(given_schema), join_label_columns(schema))) {
     copy_label_columns(given_schema, schema);
   }
   given_schema.clear_label_column();

@@ -13,6 +13,7 @@ from dashboard_page import fetch_metrics, read_dashboard_url
 from harness import run_spotps, wait_until
 from parquet_files import write_parquet_files
 from planted_clicks import FinishedJob, compute_log_loss, compute_sigmoid, write_csv
+from standing_cluster import StandingCluster
 
 LABELS = ["click", "conversion"]
 LABEL_OPTION = ["--label-column", "click,conversion"]
@@ -101,7 +102,7 @@ def test_name_with_a_comma_is_one_label(tmp_path):
     ([*NETWORK, "--label-column", "click,Click"], "expected at most 16 different names"),
     ([*NETWORK, *LABEL_OPTION, "--real-columns", "conversion"], "which is the label"),
     ([*NETWORK, *LABEL_OPTION, "--weight-column", "conversion"], "which is the label"),
-    ([*NETWORK, "--label-column", "click,item"], 'rows.csv:2: column "item": label is')])
+    ([*NETWORK, "--label-column", "click,item"], 'rows.csv:3: column "item": label is "8"')])
 def test_wrong_labels_are_refused_before_training(tmp_path, arguments, message):
     result = run_spotps("train", "--data", Log(100, 1).write(tmp_path / "rows.csv"), *arguments,
                         "--output", tmp_path / "out", check=False)
@@ -185,6 +186,24 @@ def test_warm_start_inherits_the_labels(first_night, tmp_path):
     for name, figures in first_job.read_report()["validation_labels"].items():
         assert labels[name]["init_model_loss"] == pytest.approx(figures["log_loss"], rel=1e-4)
         assert labels[name]["log_loss"] < 1.02 * figures["log_loss"]
+
+
+def test_workers_predict_each_label_of_many_validation_rows(first_night, start_spotps, tmp_path):
+    initial_model = first_night[0].model_directory
+    path = Log(110_000, 4).write(tmp_path / "held-out.csv")
+    lines = path.read_text().splitlines(keepends=True)
+    path.write_text("".join([*lines[:500], "1,7,1,1\n", *lines[500:]]))
+    submitter, _ = StandingCluster(start_spotps, tmp_path).start_job("out", [
+        *NETWORK, "--servers=3", "--init-model", initial_model, "--validation", path,
+        "--max-bad-rows=1", "--data", Log(5000, 3).write(tmp_path / "train.csv")])
+    submitter.wait_for_success()
+    assert "the workers have predicted 110001 validation rows" in submitter.read_log()
+    report = json.loads((tmp_path / "out" / "report.json").read_text())
+    for model, figure in [(tmp_path / "out/model", "log_loss"), (initial_model, "init_model_loss")]:
+        labels = json.loads(run_spotps("evaluate", "--model", model, "--data", path,
+                                       "--max-bad-rows", 1, "--json").stdout)["labels"]
+        for name, figures in report["validation_labels"].items():
+            assert figures[figure] == pytest.approx(labels[name]["log_loss"], rel=1e-5)
 
 
 @pytest.mark.parametrize("fault, has_validation, message", [

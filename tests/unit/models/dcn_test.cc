@@ -24,7 +24,8 @@ using testing::FloatNear;
 constexpr size_t kFieldCount = 5;
 
 pb::DcnSettings make_settings(uint32_t dimension, uint32_t cross_layer_count,
-                              std::initializer_list<uint32_t> hidden_unit_counts) {
+                              std::initializer_list<uint32_t> hidden_unit_counts,
+                              int label_count = 1) {
   pb::DcnSettings settings;
   settings.set_embedding_dimension(dimension);
   settings.set_cross_layer_count(cross_layer_count);
@@ -33,6 +34,7 @@ pb::DcnSettings make_settings(uint32_t dimension, uint32_t cross_layer_count,
                                                 hidden_unit_counts.end());
   settings.add_field_group_sizes(kFieldCount);
   settings.set_logit_offset(-0.5F);
+  settings.mutable_further_logit_offsets()->Resize(label_count - 1, 0.25F);
   settings.set_dense_row_size(kMinDenseRowSize);
   settings.set_max_dense_block_side(16);
   settings.set_default_value_scale(1);
@@ -59,7 +61,12 @@ class Problem {
         }
         rows.assign_field(field);
       }
-      rows.finish_row(static_cast<float>(random() % 2), static_cast<float>(random() % 4) / 2);
+      const float weight = static_cast<float>(random() % 4) / 2;
+      std::vector<float> labels(shape.get_label_count());
+      for (float& label : labels) {
+        label = labels.size() > 1 && random() % 3 == 0 ? NAN : static_cast<float>(random() % 2);
+      }
+      rows.finish_row(labels, weight);
     }
     EXPECT_TRUE(rows.flush([&](const data::ExampleBatch& batch) {
                       builder->append_batch(batch);
@@ -80,7 +87,7 @@ class Problem {
   }
 
   // The formulas of docs/models.md, in float64.
-  double compute_logit(size_t row) const {
+  std::vector<double> compute_logits(size_t row) const {
     const size_t dimension = shape.embedding_dimension;
     std::vector<double> inputs(shape.input_width);
     for (size_t offset = run->row_offsets[row]; offset < run->row_offsets[row + 1]; ++offset) {
@@ -100,14 +107,20 @@ class Problem {
       state = apply_layer(index, state);
       for (double& value : state) value = std::max(value, 0.0);
     }
-    return apply_layer(index, state)[0] + shape.logit_offset;
+    state = apply_layer(index, state);
+    std::ranges::transform(state, shape.logit_offsets, state.begin(), std::plus());
+    return state;
   }
 
   double compute_loss_sum() const {
     double sum = 0;
     for (size_t row = 0; row < run->get_row_count(); ++row) {
-      const double logit = compute_logit(row);
-      sum += run->weights[row] * (std::log1p(std::exp(logit)) - run->labels[row] * logit);
+      const float* labels = &run->get_all_labels()[row * shape.get_label_count()];
+      for (const double logit : compute_logits(row)) {
+        const float label = *labels++;
+        if (!std::isnan(label))
+          sum += run->weights[row] * (std::log1p(std::exp(logit)) - label * logit);
+      }
     }
     return sum;
   }
@@ -170,7 +183,8 @@ class DcnTest : public testing::Test {
 
 TEST_F(DcnTest, GradientMatchesFiniteDifferences) {
   for (const pb::DcnSettings& settings :
-       {make_settings(3, 3, {7, 5}), make_settings(16, 1, {3}), make_settings(2, 0, {9, 1, 4})}) {
+       {make_settings(3, 3, {7, 5}), make_settings(16, 1, {3}), make_settings(2, 0, {9, 1, 4}),
+        make_settings(3, 1, {5}, 3), make_settings(1, 0, {2}, 7)}) {
     SCOPED_TRACE(settings.ShortDebugString());
     Problem problem(settings, 8);
     const Gradient gradient(problem, *make_float32_gradient(problem.shape), 1);
@@ -215,7 +229,8 @@ double compute_relative_error(std::span<const float> actual, std::span<const flo
 // Rounding also switches some ReLUs, which changes those rows' gradients by much more than 2^-8.
 TEST_F(DcnTest, GradientOfEachPrecisionIsNearThatOfFloat32) {
   for (const pb::DcnSettings& settings :
-       {make_settings(16, 3, {96, 64}), make_settings(3, 1, {33, 7}), make_settings(1, 0, {1})}) {
+       {make_settings(16, 3, {96, 64}), make_settings(3, 1, {33, 7}), make_settings(1, 0, {1}),
+        make_settings(16, 1, {32}, 3)}) {
     const Shape shape(settings);
     const Problem problems[] = {{settings, 401}, {settings, 70}};
     for (const Precision& precision : list_precisions()) {
@@ -228,7 +243,8 @@ TEST_F(DcnTest, GradientOfEachPrecisionIsNearThatOfFloat32) {
         for (const size_t thread_count : {1, 3}) {
           const Gradient actual(problem, *computer, thread_count);
           EXPECT_NEAR(actual.loss_sum / expected.loss_sum, 1, 0.005);
-          EXPECT_NEAR(computer->get_logits().back(), problem.compute_logit(row_count - 1), 0.05);
+          EXPECT_NEAR(computer->get_logits().back(), problem.compute_logits(row_count - 1).back(),
+                      0.05);
           EXPECT_LT(compute_relative_error(actual.embeddings, expected.embeddings), 0.1);
           EXPECT_LT(compute_relative_error(actual.parameters, expected.parameters), 0.1);
         }
@@ -338,7 +354,7 @@ TEST_F(DcnTest, ScorerComputesTheNetworkOfTheDenseRows) {
                 row_ids, look_up_rows, predictions);
   ASSERT_EQ(predictions.size(), run.get_row_count());
   for (size_t row = 0; row < predictions.size(); ++row) {
-    EXPECT_NEAR(predictions[row], 1 / (1 + std::exp(-problem.compute_logit(row))), 1e-5);
+    EXPECT_NEAR(predictions[row], 1 / (1 + std::exp(-problem.compute_logits(row).front())), 1e-5);
   }
 }
 
