@@ -99,7 +99,7 @@ void compare_precisions(const Shape& shape, const Run& run, size_t thread_count,
         {precision.name, [&, gradient = std::shared_ptr(precision.make_run_gradient(shape))] {
            gradient->compute_gradient(run, {embeddings, parameters},
                                       {embedding_gradients, parameter_gradients},
-                                      {&threads, thread_count}, nullptr);
+                                      {&threads, thread_count}, {.centering_fraction = 1});
          }});
   }
   std::erase_if(candidates, [&](const Candidate& candidate) {

@@ -209,6 +209,8 @@ Schedule plan_schedule(double row_count, double mean_feature_count,
   constexpr double kMinRoundRowCount = 128;
   // A step costs the servers as much as the gradients of some thousand rows cost a worker.
   constexpr double kEfficientRoundRowCount = 8192;
+  // A larger job has less noise in each step, and so needs fewer.
+  constexpr double kLargeRowCount = 5e7;
   // A push costs as much as some hundred rows.
   constexpr double kMinUnitRowCount = 1024;
   constexpr double kMaxUnitFeatureCount = 1 << 18;
@@ -218,9 +220,10 @@ Schedule plan_schedule(double row_count, double mean_feature_count,
   constexpr double kMaxPartitionCount = 1 << 18;
 
   Schedule schedule{};
-  schedule.round_count =
-      std::clamp(row_count / kMinRoundRowCount, 1.0,
-                 std::clamp(row_count / kEfficientRoundRowCount, kMinRoundCount, kMaxRoundCount));
+  const double useful_round_count = std::min(
+      row_count / kEfficientRoundRowCount, kMaxRoundCount * std::sqrt(kLargeRowCount / row_count));
+  schedule.round_count = std::clamp(row_count / kMinRoundRowCount, 1.0,
+                                    std::clamp(useful_round_count, kMinRoundCount, kMaxRoundCount));
   const double round_row_count = std::max(row_count / schedule.round_count, 1.0);
   const double units_per_round =
       std::max({std::floor(std::min(round_row_count / kMinUnitRowCount, kMaxUnitsPerRound)),
@@ -233,10 +236,10 @@ Schedule plan_schedule(double row_count, double mean_feature_count,
 }
 
 void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) {
-  // Summed gradients oscillate under early delay, which inflates their accumulators for good.
-  constexpr double kRampFraction = 1.0 / 32;
+  // The ramp and the taper take a few rounds, because the embeddings' gradients are centered.
+  constexpr double kRampAndTaperFraction = 1;
   // The ramp starts, and the taper ends, at the limit divided by this.
-  constexpr uint64_t kMaxRampRatio = 32;
+  constexpr uint64_t kMaxRampRatio = 4;
   // Longer runs lengthen every round, and leave the ramp to one worker. See journal/deep-fleet.md.
   constexpr double kMaxRunRowCount = 17000;
   const double unit_count = static_cast<double>(spec.clock_count()) * spec.partition_count();
@@ -246,7 +249,8 @@ void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) 
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
   scheduling.set_max_units_in_flight(spec.window_unit_count());
   scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);
-  scheduling.set_ramp_fraction(kRampFraction);
+  scheduling.set_ramp_fraction(kRampAndTaperFraction);
+  scheduling.set_taper_fraction(kRampAndTaperFraction);
   const double max_run_length =
       std::clamp<double>(kMaxRunRowCount / schedule.unit_row_count, 1, spec.window_unit_count());
   scheduling.set_max_run_length(has_runs ? static_cast<uint32_t>(max_run_length) : 0);

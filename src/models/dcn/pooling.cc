@@ -1,9 +1,12 @@
 #include "models/dcn/pooling.h"
 
 #include <algorithm>
+#include <numeric>
+#include <vector>
 
 #include "base/prefetch.h"
 #include "base/vectorize.h"
+#include "models/dcn/element.h"
 
 namespace spotps::models::dcn {
 namespace {
@@ -53,6 +56,24 @@ void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* e
           size_t dimension) {
         add_scaled_row(&inputs[input_offset], embedding, value, dimension, &inputs[input_offset]);
       });
+}
+
+void center_input_gradients(const Shape& shape, std::span<const float> row_weights, float fraction,
+                            std::span<float> input_gradients) {
+  const double weight_sum = std::accumulate(row_weights.begin(), row_weights.end(), 0.0);
+  if (fraction == 0 || weight_sum == 0) return;
+  const size_t width = shape.input_width;
+  std::vector<float> column_sums(width);
+  float* const sums = column_sums.data();
+  float* const gradients = input_gradients.data();
+  visit_elements(row_weights.size(), width,
+                 [=](size_t offset, size_t column) { sums[column] += gradients[offset]; });
+  for (size_t row = 0; row < row_weights.size(); ++row) {
+    const auto share = static_cast<float>(fraction * (row_weights[row] / weight_sum));
+    visit_elements(1, width, [=, values = gradients + row * width](size_t, size_t column) {
+      values[column] -= share * sums[column];
+    });
+  }
 }
 
 void add_embedding_gradients(const Shape& shape, const FeatureRows& rows,

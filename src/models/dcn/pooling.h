@@ -31,6 +31,10 @@ struct EmbeddingGradients {
 void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* embeddings,
                      std::span<float> inputs);
 
+// Subtracts from each row of input_gradients its weight's share of the rows' sum, times fraction.
+void center_input_gradients(const Shape& shape, std::span<const float> row_weights, float fraction,
+                            std::span<float> input_gradients);
+
 // The transpose of pool_embeddings.
 void add_embedding_gradients(const Shape& shape, const FeatureRows& rows,
                              std::span<const float> input_gradients, EmbeddingGradients gradients);

@@ -14,6 +14,10 @@ constexpr size_t kMaxSampleRowCount = 512;
 constexpr double kMaxSampleInterval = 16384;
 // Added to the eigenvalues, as a fraction of their mean.
 constexpr float kRidge = 0.1F;
+// A shift of all of a field's embeddings acts as a bias does. Every field and every run in flight
+// would correct the same error of the bias, and so oscillate. The remainder trains a key that all
+// rows of a batch have, such as the hour.
+constexpr float kCenteringFraction = 0.9F;
 constexpr size_t kUsualDimension = 16;
 
 using Matrix = Eigen::MatrixXf;
@@ -84,10 +88,10 @@ Preconditioner::Preconditioner(const Shape& shape) : shape_(shape) {
   sample_.layer_inputs.resize(shape.layers.size());
 }
 
-RunSample* Preconditioner::start_run(const Run& run) {
+GradientOptions Preconditioner::start_run(const Run& run) {
   row_count_ += static_cast<double>(run.get_row_count());
   sample_.row_count = 0;
-  if (row_count_ < next_sample_row_count_) return nullptr;
+  if (row_count_ < next_sample_row_count_) return {kCenteringFraction};
   // The moments change fastest at the start of a job.
   next_sample_row_count_ = row_count_ + std::min(row_count_ / 4, kMaxSampleInterval);
   sample_.row_count = std::min(run.get_row_count(), kMaxSampleRowCount);
@@ -95,7 +99,7 @@ RunSample* Preconditioner::start_run(const Run& run) {
     sample_.layer_inputs[index].resize(sample_.row_count * shape_.layers[index].input_count);
   }
   sample_.input_gradients.resize(sample_.row_count * shape_.input_width);
-  return &sample_;
+  return {kCenteringFraction, &sample_};
 }
 
 void Preconditioner::add_sample(const std::vector<float>& matrix, Block& block) const {

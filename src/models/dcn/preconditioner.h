@@ -16,8 +16,8 @@ class Preconditioner {
   // shape must outlive it. Requires load_onednn.
   explicit Preconditioner(const Shape& shape);
 
-  // Returns the sample that the run's RunGradient must fill before apply, or else null.
-  RunSample* start_run(const Run& run);
+  // Returns the options with which a RunGradient must compute the run before apply.
+  GradientOptions start_run(const Run& run);
 
   // Also multiplies the embeddings' gradients by embedding_scale.
   void apply(const Run& run, float embedding_scale, RunValues<float> gradients,

@@ -21,7 +21,7 @@ class BatchGradient {
   // Adds to the gradients, sets the rows' elements of run_logits, and returns the loss sum.
   double add_gradient(const Run& run, size_t first_row, size_t row_count, const float* embeddings,
                       EmbeddingGradients embedding_gradients, std::span<float> parameter_gradients,
-                      std::span<float> run_logits) {
+                      std::span<float> run_logits, float centering_fraction) {
     const FeatureRows rows = run.get_rows(first_row, row_count);
     const size_t padded_row_count = base::round_up(row_count, row_multiple_);
     inputs_.reset(padded_row_count * shape_.input_width);
@@ -45,6 +45,8 @@ class BatchGradient {
       }
     }
     network_.backpropagate(logit_gradients_, parameter_gradients, inputs);
+    center_input_gradients(shape_, std::span(run.weights).subspan(first_row, row_count),
+                           centering_fraction, inputs);
     add_embedding_gradients(shape_, rows, inputs, embedding_gradients);
     return loss_sum;
   }
@@ -83,7 +85,8 @@ class ParallelRunGradient final : public RunGradient {
       : shape_(shape), weights_(std::move(weights)) {}
 
   double compute_gradient(const Run& run, RunValues<const float> model, RunValues<float> gradients,
-                          base::Parallelism parallelism, RunSample* sample) override {
+                          base::Parallelism parallelism, GradientOptions options) override {
+    RunSample* const sample = options.sample;
     const size_t batch_size = choose_even_batch_size(run.get_row_count(), parallelism.thread_count);
     const size_t task_count = std::clamp<size_t>(
         (run.get_row_count() + batch_size - 1) / batch_size, 1, parallelism.thread_count);
@@ -104,7 +107,7 @@ class ParallelRunGradient final : public RunGradient {
         task.loss_sum += task.batch.add_gradient(
             run, row, std::min(batch_size, run.get_row_count() - row), model.embeddings.data(),
             {run.repeated_key_count, sums.embeddings.data(), gradients.embeddings.data()},
-            sums.parameters, logits_);
+            sums.parameters, logits_, options.centering_fraction);
         if (sample != nullptr && row < sample->row_count) task.batch.copy_sample_rows(row, *sample);
       }
       task.batch.flush_gradients(sums.parameters);

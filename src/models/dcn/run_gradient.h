@@ -24,6 +24,12 @@ struct RunSample {
   std::vector<float> input_gradients;
 };
 
+struct GradientOptions {
+  // Of center_input_gradients, for each batch. With 0, the embeddings' gradients are exact.
+  float centering_fraction = 0;
+  RunSample* sample = nullptr;  // Optional. Its values are replaced.
+};
+
 // Computes the gradient of a run's weighted log-loss sum, over the labels that its rows have. Its
 // threads take batches of rows in turn, so the last bits depend on their timing. Not thread-safe;
 // reuses its memory.
@@ -31,10 +37,10 @@ class RunGradient {
  public:
   virtual ~RunGradient() = default;
 
-  // Replaces gradients and the values of sample, which may be null. Returns the loss sum.
+  // Replaces gradients. Returns the loss sum.
   virtual double compute_gradient(const Run& run, RunValues<const float> model,
                                   RunValues<float> gradients, base::Parallelism parallelism,
-                                  RunSample* sample) = 0;
+                                  GradientOptions options) = 0;
 
   // Returns the logit of each label of each row of the last run.
   virtual std::span<const float> get_logits() const = 0;

@@ -157,14 +157,14 @@ class Problem {
 
 struct Gradient {
   Gradient(const Problem& problem, RunGradient& computer, size_t thread_count,
-           RunSample* sample = nullptr)
+           GradientOptions options = {})
       : embeddings(problem.embeddings.size(), NAN), parameters(problem.parameters.size(), NAN) {
     const std::vector<float> embedding_values(problem.embeddings.begin(), problem.embeddings.end());
     const std::vector<float> parameter_values(problem.parameters.begin(), problem.parameters.end());
     base::BackgroundThreads threads;
     loss_sum =
         computer.compute_gradient(*problem.run, {embedding_values, parameter_values},
-                                  {embeddings, parameters}, {&threads, thread_count}, sample);
+                                  {embeddings, parameters}, {&threads, thread_count}, options);
   }
 
   std::vector<float> embeddings;
@@ -253,6 +253,25 @@ TEST_F(DcnTest, GradientOfEachPrecisionIsNearThatOfFloat32) {
   }
 }
 
+TEST_F(DcnTest, CenteringRemovesEachRowsShareOfTheSum) {
+  const Shape shape(make_settings(1, 0, {2}));
+  const std::vector<float> gradients = {4, 0, 1, 0, 0, /**/ 0, 8, 3, 0, 0, /**/ 0, 0, 0, 0, 0};
+  std::vector<float> centered = gradients;
+  center_input_gradients(shape, std::vector<float>(3), 0.5F, centered);
+  EXPECT_EQ(centered, gradients);
+  center_input_gradients(shape, std::vector<float>{1, 3, 0}, 0.5F, centered);
+  EXPECT_THAT(centered, ElementsAre(3.5, -1, 0.5, 0, 0, /**/ -1.5, 5, 1.5, 0, 0, 0, 0, 0, 0, 0));
+}
+
+TEST_F(DcnTest, CenteringChangesOnlyTheGradientsOfTheEmbeddings) {
+  const Problem problem(make_settings(16, 1, {3}), 8);
+  const std::unique_ptr<RunGradient> computer = make_float32_gradient(problem.shape);
+  const Gradient exact(problem, *computer, 1);
+  const Gradient centered(problem, *computer, 1, {.centering_fraction = 1});
+  EXPECT_EQ(centered.parameters, exact.parameters);
+  EXPECT_GT(compute_relative_error(centered.embeddings, exact.embeddings), 0.05);
+}
+
 TEST_F(DcnTest, SampleHasTheFirstRowsInEachPrecision) {
   const Problem problem(make_settings(16, 1, {8}), 700);
   std::vector<float> expected_inputs(700 * problem.shape.input_width);
@@ -260,9 +279,10 @@ TEST_F(DcnTest, SampleHasTheFirstRowsInEachPrecision) {
   pool_embeddings(problem.shape, problem.run->get_rows(0, 700), embeddings.data(), expected_inputs);
   for (const Precision& precision : list_precisions()) {
     Preconditioner preconditioner(problem.shape);
-    RunSample* const sample = preconditioner.start_run(*problem.run);
+    RunSample* const sample = preconditioner.start_run(*problem.run).sample;
     ASSERT_NE(sample, nullptr);
-    const Gradient gradient(problem, *precision.make_run_gradient(problem.shape), 3, sample);
+    const Gradient gradient(problem, *precision.make_run_gradient(problem.shape), 3,
+                            {.sample = sample});
     EXPECT_EQ(sample->row_count, 512U);
     EXPECT_LT(compute_relative_error(sample->layer_inputs[0], expected_inputs), 0.01)
         << precision.name;
@@ -277,7 +297,7 @@ class PreconditionerTest : public DcnTest {
   // Fills the sample with value, and preconditions gradients of 1 +- alternating_value.
   Gradient precondition_ones(float value, float alternating_value) {
     Preconditioner preconditioner(problem_.shape);
-    RunSample& sample = *preconditioner.start_run(*problem_.run);
+    RunSample& sample = *preconditioner.start_run(*problem_.run).sample;
     for (std::vector<float>& inputs : sample.layer_inputs) std::ranges::fill(inputs, value);
     std::ranges::fill(sample.input_gradients, value);
     Gradient gradient(problem_, *make_float32_gradient(problem_.shape), 1);

@@ -5,6 +5,7 @@
 #include "models/dcn/dense_layout.h"
 #include "models/dcn/planner.h"
 #include "models/workload.h"
+#include "protocol/in_flight_limit.h"
 #include "protocol/training_clocks.h"
 #include "submit/planning/plan_job.h"
 
@@ -59,6 +60,26 @@ TEST(PlanNetworkJobTest, GivesEveryJobHundredsOfRoundsAndNoRunSeveralWindows) {
     EXPECT_EQ(spec.window_unit_count(), spec.scheduling().max_units_in_flight());
     EXPECT_GE(spec.scheduling().max_run_length(), 1U);
     EXPECT_LE(spec.scheduling().max_run_length(), spec.window_unit_count());
+  }
+}
+
+// Each latency from pull to commit commits the units in flight.
+TEST(PlanNetworkJobTest, TakesFewLatenciesBeyondItsRounds) {
+  for (const auto& [row_count, expected_round_count] :
+       {std::pair(2e7, 1000), {5e7, 1000}, {1e8, 707}, {2e8, 500}, {3e9, 500}}) {
+    SCOPED_TRACE(row_count);
+    const models::dcn::Schedule schedule = models::dcn::plan_schedule(row_count, 39, std::nullopt);
+    pb::JobSpec spec;
+    spec.set_partition_count(schedule.partition_count);
+    spec.set_clock_count(std::ceil(row_count / schedule.unit_row_count / schedule.partition_count));
+    models::dcn::apply_schedule(schedule, /*has_runs=*/true, spec);
+    const uint64_t unit_count = spec.clock_count() * spec.partition_count();
+    int latency_count = 0;
+    for (uint64_t committed_count = 0; committed_count < unit_count; ++latency_count) {
+      committed_count +=
+          protocol::get_in_flight_limit(spec.scheduling(), committed_count, unit_count);
+    }
+    EXPECT_NEAR(latency_count, expected_round_count, 5);
   }
 }
 
