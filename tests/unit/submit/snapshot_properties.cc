@@ -61,7 +61,7 @@ ExampleSnapshot::ExampleSnapshot(std::string directory)
 
 Result<pb::JobSpec> ExampleSnapshot::read_job() const {
   ASSIGN_OR_RETURN(pb::JobSpec spec, read_snapshot_job(directory_path_, {}));
-  RETURN_IF_ERROR(verify_snapshot_rows(spec, {}));
+  RETURN_IF_ERROR(verify_snapshot_rows(spec, UINT64_MAX, {}));
   return spec;
 }
 
