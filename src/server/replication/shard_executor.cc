@@ -96,11 +96,11 @@ void ShardExecutor::run_entries() {
 void ShardExecutor::queue_deferred_operations() {
   std::unique_lock lock(mutex_);
   if (!windowed_rows_) windowed_rows_ = rows_->detach_windowed_tables();
-  const bool is_idle = windowed_operations_.empty();
+  const bool is_scheduled = !windowed_operations_.empty();
   std::ranges::move(deferred_operations_, std::back_inserter(windowed_operations_));
   deferred_operations_.clear();
   lock.unlock();
-  if (is_idle) schedule_windowed_operations();
+  if (!is_scheduled) schedule_windowed_operations();
 }
 
 void ShardExecutor::schedule_windowed_operations() {
@@ -135,6 +135,11 @@ void ShardExecutor::schedule_queued_tasks() {
 ShardExecutor::Sizes ShardExecutor::measure_sizes() const {
   return {rows_->count_rows(), rows_->get_memory_bytes(), rows_->get_packed_bytes(),
           rows_->estimate_changed_bytes()};
+}
+
+bool ShardExecutor::is_idle() const {
+  const std::scoped_lock lock(mutex_);
+  return !is_running_ && queued_entries_.empty();
 }
 
 ShardExecutor::Sizes ShardExecutor::get_sizes() const {

@@ -57,6 +57,9 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   // Queues task and has a compute thread run it.
   void post_task(RowTask task);
 
+  // Returns whether no task is queued or running.
+  bool is_idle() const;
+
   Sizes get_sizes() const;
 
  private:

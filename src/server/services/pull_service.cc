@@ -239,7 +239,8 @@ class PullService::PullGroup {
         view->compute_pool.count_threads(byte_count, group->shard_reads_.size());
     // A read runs what precedes it in its replica's queue, and this thread may serve sockets, whose
     // stages would wait. That delay costs a model with windows more than a wake-up does.
-    const bool reads_on_this_thread = !view->schema->has_windowed_table();
+    const bool reads_on_this_thread =
+        !view->schema->has_windowed_table() || group->are_replicas_idle(*view);
     for (size_t count = reads_on_this_thread ? 1 : 0; count < thread_count; ++count) {
       view->compute_pool.submit_task([group, view] { group->read_shards(*view); });
     }
@@ -260,6 +261,12 @@ class PullService::PullGroup {
           std::ranges::upper_bound(begin, reads_.end(), begin->shard, {}, &Read::shard);
       shard_reads_.emplace_back(std::exchange(begin, end), end);
     }
+  }
+
+  bool are_replicas_idle(const ReadView& view) const {
+    return std::ranges::all_of(shard_reads_, [&](std::span<const Read> reads) {
+      return view.find_shard(reads.front().shard)->executor->is_idle();
+    });
   }
 
   void read_shards(const ReadView& view) {
