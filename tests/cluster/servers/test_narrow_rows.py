@@ -62,7 +62,8 @@ with spotps.Worker() as worker:
 """
 
 
-@pytest.mark.parametrize("options", ["storage=bfloat16", "storage=float16:wire=int4"])
+@pytest.mark.parametrize("options", ["storage=bfloat16", "storage=float16:wire=int4",
+                                     "storage=float16:wire=int2"])
 def test_replicas_are_identical_after_restarts_and_a_copy(start_process, tmp_path, options):
     group = ServerGroup(start_process, tmp_path)
     group.start_servers("abc", options=["--checkpoint-interval-ms", 500])
