@@ -1,6 +1,7 @@
 # Scaling from zero workers
 
-The estimate of [useful workers](status-figures.md) already held for a running job without workers. Three things kept an autoscaler from using it.
+The estimate of [useful workers](status-figures.md) already held for a running job without workers: 469 for `lr` and 183 for `dcn` on 3 billion
+synthetic rows, and 1 on 100,000. Three things kept an autoscaler from using it.
 
 **Between jobs it was 0,** also while the next job was being planned, so a fleet was removed just before it was needed. A queued job's size is
 unknown until its submission. Reporting the previous job's peak was rejected: after an idle day it would start 800 machines for a job of any size.

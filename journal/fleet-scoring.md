@@ -40,6 +40,9 @@ The rows of 1,000 are the cost of the load. Beyond it a row costs a worker 0.9 u
 On one machine the fleet is slower, since it replicates and syncs the model first. `dcn` differs in the last digits because a matrix product's
 rounding depends on its number of rows. Nothing was measured on separate machines.
 
+A scoring of 3.2M rows of Parquet in MinIO, to 135 MB in the same bucket, equalled the local one byte for byte after 41 kills and pauses of its 4 workers
+(compute time was emulated), the loss of a server's disk, a failover and a restart of MinIO.
+
 ## Lookups
 
 Python's `lookup` sorted a copy of the table at its first call. It now uses the hash index of `predict`, which a model builds once for all its users.

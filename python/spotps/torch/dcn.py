@@ -49,18 +49,14 @@ class DcnLayers(torch.nn.Module):
 
 
 class DcnNetwork(torch.nn.Module):
-    """Maps Examples to each label's probability. It has a copy of the model's weights.
-
-    embeddings[i] is the row of keys[i]. Any other key has an embedding of zeros.
-    """
+    """Maps Examples to each label's probability. It copies only the model's dense layers."""
 
     def __init__(self, model: Model) -> None:
         super().__init__()
         self._serialized_settings, layers = _native.read_dcn_layers(model._stored_model)
         settings = model.metadata["model_settings"]["dcn"]
         self.field_count: int = sum(settings["field_group_sizes"])
-        self.keys = model["embeddings"].keys
-        self.embeddings = torch.nn.Parameter(torch.tensor(model["embeddings"].values))
+        self.model = model
         self.layers = DcnLayers([make_linear(*layer) for layer in layers],
                                 settings["cross_layer_count"],
                                 [settings["logit_offset"],
@@ -73,16 +69,13 @@ class DcnNetwork(torch.nn.Module):
         """Returns the input of self.layers."""
         fields, values = _native.map_dcn_features(self._serialized_settings,
                                                   examples._native_examples)
-        indexes = np.searchsorted(self.keys, examples.keys)
-        is_known = indexes < len(self.keys)
-        is_known[is_known] = self.keys[indexes[is_known]] == examples.keys[is_known]
+        table = self.model["embeddings"]
         rows = np.repeat(np.arange(len(examples)), np.diff(examples.offsets))
-        known_indexes, known_values, sum_indexes = (
-            torch.from_numpy(array[is_known]).to(self.embeddings.device)
-            for array in (indexes, values, rows * self.field_count + fields))
-        terms = self.embeddings[known_indexes] * known_values[:, None].to(self.embeddings.dtype)
-        dimension = self.embeddings.shape[1]
-        sums = self.embeddings.new_zeros(len(examples) * self.field_count, dimension)
+        parameter = next(self.layers.parameters())
+        terms = torch.from_numpy(table.lookup(examples.keys) * values[:, None]).to(parameter)
+        sum_indexes = torch.from_numpy(rows * self.field_count + fields).to(parameter.device)
+        dimension = table.dimension
+        sums = terms.new_zeros(len(examples) * self.field_count, dimension)
         return sums.index_add(0, sum_indexes, terms).view(-1, self.field_count * dimension)
 
 

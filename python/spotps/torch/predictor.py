@@ -45,6 +45,9 @@ class Predictor:
     """
 
     def __init__(self, network: torch.nn.Module, model: Model | str | os.PathLike[str]) -> None:
+        if not list_table_modules(network):
+            raise ValueError("network has no Dense or embedding module, so it would read nothing "
+                             "from model; for a built-in model, use spotps.Predictor")
         self.model = model if isinstance(model, Model) else Model(model)
         self.featurizer = Featurizer(self.model)
         self.network = copy_network(network).eval()

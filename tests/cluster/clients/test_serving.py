@@ -79,6 +79,11 @@ def test_predictors_of_one_network_keep_their_own_models(trained, tmp_path):
     assert network.training and np.abs(models[0][1] - models[1][1]).max() > 0.01
 
 
+def test_network_without_tables_is_refused(trained):
+    with pytest.raises(ValueError, match="would read nothing from model"):
+        spotps_torch.Predictor(torch.nn.Linear(1, 1), trained[0])
+
+
 def trace_and_reload(module, inputs):
     file = io.BytesIO()
     torch.jit.save(torch.jit.trace(module, inputs), file)

@@ -18,9 +18,9 @@ SLOW_WORKER = ["--threads=1", "--compute-time-ms=50"]
 
 def make_csv(row_count, seed):
     generator = random.Random(seed)
-    return "label,id,site,price\n" + "".join(
+    return "label,id,site,price,sale\n" + "".join(
         f"{int(generator.random() < 0.1 + 0.1 * (site % 5))},r{index},s{site},"
-        f"{generator.random():.3f}\n"
+        f"{generator.random():.3f},{int(site % 7 == 0)}\n"
         for index in range(row_count) for site in [generator.randrange(300 * seed)])
 
 
@@ -31,7 +31,8 @@ def directory(tmp_path_factory):
     (directory / "training.csv").write_text(make_csv(5000, seed=1))
     (directory / "rows.csv").write_text(make_csv(ROW_COUNT, seed=2))
     for name, arguments in [("fm", ["--expiry-runs=1", "--admission-count=2"]),
-                            ("dcn", ["--hidden-units=16", "--cross-rank=4"])]:
+                            ("dcn", ["--hidden-units=16", "--cross-rank=4",
+                                     "--label-column=label,sale"])]:
         run_spotps("train", "--model", name, *arguments, "--data", directory / "training.csv",
                    "--feature-columns=site,price", "--workers=1", "--output", directory / name)
     return directory
@@ -100,7 +101,7 @@ def test_rows_are_written_once_although_workers_and_the_command_are_lost(cluster
 
 def test_queued_jobs_score_each_kind_of_model_and_input(cluster, directory, tmp_path):
     lines = (directory / "rows.csv").read_text().splitlines(keepends=True)
-    lines[20_000:20_002] = ["malformed\n", '0,"a\tb\nc",s1,9e9\n']
+    lines[20_000:20_002] = ["malformed\n", '0,"a\tb\nc",s1,9e9,0\n']
     (tmp_path / "rows.gz").write_bytes(gzip.compress("".join(lines).encode()))
     old_models = FIXTURE_DIRECTORY / "models-v1"
     jobs = [[*make_arguments(directory, "fm", tmp_path / "rows.gz"), "--max-bad-rows=1"],
@@ -115,11 +116,12 @@ def test_queued_jobs_score_each_kind_of_model_and_input(cluster, directory, tmp_
     for index, arguments in enumerate(jobs[:-1]):
         check_output(tmp_path / str(index), arguments)
     # The rounding of a matrix product depends on its number of rows.
-    actual, expected = (np.array(text.split()).reshape(ROW_COUNT, 2) for text in [
+    actual, expected = (np.array(text.split()).reshape(ROW_COUNT, 3) for text in [
         (tmp_path / str(len(jobs) - 1) / "predictions.tsv").read_text(),
         run_spotps("predict", *jobs[-1]).stdout])
     assert (actual[:, 0] == expected[:, 0]).all()
-    np.testing.assert_allclose(actual[:, 1].astype(float), expected[:, 1].astype(float), atol=1e-6)
+    np.testing.assert_allclose(actual[:, 1:].astype(float), expected[:, 1:].astype(float),
+                               atol=1e-6)
 
 
 def test_bucket_has_no_predictions_until_the_upload_completes(cluster, directory, tmp_path,
