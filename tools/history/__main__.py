@@ -24,7 +24,8 @@ SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": S
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
              "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS, "zones", "three_replicas",
-             "restarts_in_place", "log_only_overlaps", "zones_with_snapshots")
+             "restarts_in_place", "log_only_overlaps", "zones_with_snapshots", "mass_revocations",
+             "total_revocations")
 SHORT_CHECKPOINT_INTERVAL_MS = 200
 LARGE_UPDATE_PROBABILITY = 0.1
 SMALL_DISK_BYTES = 512 << 20
@@ -55,6 +56,10 @@ def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> 
     spec = RunSpec(scenario, seed * 10 + bound, bound,
                    uses_tls=(seed + bound_index + SCENARIOS.index(scenario)) % 2 == 1,
                    clock_count=CLOCK_COUNTS_BY_BOUND[bound])
+    if scenario == "mass_revocations":
+        return replace(spec, clock_count=spec.clock_count * 3 // 2, min_silent_worker_count=7)
+    if scenario == "total_revocations":
+        return replace(spec, clock_count=spec.clock_count // 2, min_silent_worker_count=8)
     if scenario == "overlaps":
         return replace(spec, clock_count=spec.clock_count // 2)
     if scenario == "checkpoints":

@@ -284,8 +284,9 @@ class JobSequence:
         else:
             history.commits = [(partition, clock, attempt_id) for partition, clock, attempt_id
                                in read_commits(output_directory).tolist()]
-            self.notes.append(f"{job.name} job: {summarize_history(history)}")
+            # The check of a restored job removes the attempts that were lost with the disks.
             self.violations += self._check_results(job, output_directory)
+            self.notes.append(f"{job.name} job: {summarize_history(history)}")
 
     def _check_results(self, job: Job, output_directory: Path) -> Iterator[Violation]:
         if self._has_runs:

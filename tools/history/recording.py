@@ -1,5 +1,6 @@
 """Runs one job under the fault tool, interrupts and resumes it, and collects its history."""
 
+import math
 import os
 import re
 import shlex
@@ -62,7 +63,9 @@ class RunSpec:
     server_disk_bytes: int | None = None
     server_count: int = SERVER_COUNT
     train_options: tuple[str, ...] = ()
-    expected_log_pattern: str = ""  # Shows that the run has covered what it is for.
+    # These show that the run has covered what it is for.
+    expected_log_pattern: str = ""
+    min_silent_worker_count: int = 0  # At once.
 
     def get_name(self) -> str:
         transport = "tls" if self.uses_tls else "tcp"
@@ -105,6 +108,7 @@ class Recording:
             self.violations.append(Violation("unfinished", f"see {self._directory}/train.log"))
             return False
         self._load_history()
+        self._record_silent_workers()
         return True
 
     def _make_train_command(self) -> list[str]:
@@ -197,6 +201,22 @@ class Recording:
             cluster.kill_machine(self._active_index)
         target = "everything" if interruption.kills_everything else "a machine"
         self.notes.append(f"killed {target} in {interruption.phase}")
+
+    def _record_silent_workers(self) -> None:
+        """No unit can be reassigned from the silence of the last worker to the first restart."""
+        faults = [fault for fault in self.history.faults
+                  if fault.kind == "silence" and fault.name.startswith("worker")]
+        max_count = 0
+        for start_time in {fault.start_time for fault in faults}:
+            end_times = [fault.end_time or math.inf for fault in faults
+                         if fault.start_time <= start_time < (fault.end_time or math.inf)]
+            max_count = max(max_count, len(end_times))
+            if len(end_times) == WORKER_COUNT:
+                self.history.outages.append((start_time, min(end_times)))
+        if max_count < self._spec.min_silent_worker_count:
+            self.violations.append(Violation(
+                "missing_coverage", f"at most {max_count} workers were silent at once; expected "
+                f"{self._spec.min_silent_worker_count}"))
 
     def _load_history(self) -> None:
         history = self.history

@@ -99,8 +99,12 @@ class RestoreSequence(JobSequence):
             lost_ids = {attempt.attempt_id for attempt in lost_attempts}
             history.attempts = [attempt for attempt in history.attempts
                                 if attempt.attempt_id not in lost_ids]
+            # The history has no commit between the snapshot and the restored job's first attempt.
+            history.outages.append((last_push_time, min(
+                attempt.start_time for attempt in history.attempts
+                if attempt.start_time > loss_time)))
             start_time = loss_time
         yield from runs.check_run_results(history, output_directory, self._binary)
-        yield from check_history(history, expects_progress=False, has_values=False)
+        yield from check_history(history, has_values=False)
         if (output_directory / "snapshots").exists():
             yield Violation("snapshot_count", f"files remain in {output_directory}/snapshots")
