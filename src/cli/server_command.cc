@@ -76,6 +76,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   options.open_upload_directory = server::open_upload_directory;
   options.release_free_memory = [] { ::malloc_trim(0); };
   options.measure_free_memory = measure_free_memory;
+  options.count_transferred_bytes = net::count_transferred_bytes;
   options.measure_cpu_seconds = [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; };
   options.measure_busy_seconds =
       [meter = base::CpuLoadMeter(static_cast<int>(options.compute_pool.thread_count))]() mutable {

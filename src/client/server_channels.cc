@@ -338,8 +338,8 @@ void ServerChannels::expire_request(RequestId request_id) {
   // On a congested link, TCP's backoff interrupts a transfer for seconds.
   const bool is_transferring =
       has_transferred(channel, std::max(compute_timeout(request), kConnectionTimeout));
-  // The first retry of a pull may find a faster replica. Further ones would only share the link.
-  if (is_transferring && request.retry_count > 0) return;
+  // The first retry of a pull may find a faster replica. Any other would only share the link.
+  if (is_transferring && (request.retry_count > 0 || request.message.has_stage_request())) return;
   channel.failure_time = now;
   const base::TimePoint silence_start =
       std::max(channel.waiting_since.value_or(now), channel.connect_time);

@@ -5,7 +5,9 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 
+#include "net/tcp_transport.h"
 #include "net/tls_context.h"
 
 namespace spotps::net {
@@ -52,7 +54,13 @@ bool read_tcp_info(int descriptor, tcp_info& info) {
   return ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) == 0;
 }
 
+std::atomic<uint64_t> transferred_byte_count = 0;
+
 }  // namespace
+
+uint64_t count_transferred_bytes() {
+  return transferred_byte_count.load(std::memory_order_relaxed);
+}
 
 DetachedConnection::~DetachedConnection() {
   if (descriptor >= 0) ::close(descriptor);
@@ -250,6 +258,7 @@ void TcpConnection::read_next() {
 
 void TcpConnection::handle_read(asio::error_code error, size_t byte_count) {
   if (error || is_closed_) return abort_on_error(error);
+  add_transferred_bytes(byte_count);
   if (!tls_) return decode_input(byte_count);
   tls_->add_input(byte_count);
   if (is_established_) return decode_input(0);
@@ -351,10 +360,16 @@ void TcpConnection::take_tls_output() {
 void TcpConnection::handle_write(asio::error_code error, size_t byte_count) {
   // After a write error the pending read delivers the peer's last frames and then the error.
   if (error || is_closed_) return;
+  add_transferred_bytes(byte_count);
   queued_bytes_ -= byte_count;
   drop_bytes(write_queue_, byte_count);
   write_next();
   if (detached_) finish_detach();
+}
+
+void TcpConnection::add_transferred_bytes(size_t byte_count) const {
+  if (expected_role_ != PeerRole::kCoordinator)
+    transferred_byte_count.fetch_add(byte_count, std::memory_order_relaxed);
 }
 
 void TcpConnection::close() {

@@ -100,6 +100,7 @@ class TcpConnection final : public HandshakeQueue::Handshake,
   void encrypt_queued_frames();
   void take_tls_output();
   void handle_write(asio::error_code error, size_t byte_count);
+  void add_transferred_bytes(size_t byte_count) const;
   void set_timeout(base::Duration timeout, const char* expected_event);
   void abort_on_error(asio::error_code error);
   void abort_with_peer(const Status& reason);

@@ -12,6 +12,10 @@ struct DetachedConnection;
 
 using FrameClassifier = bool (*)(const Frame& frame);
 
+// Returns the bytes that this process's connections have read and written, apart from those that it
+// has opened to coordinators. Thread-safe.
+uint64_t count_transferred_bytes();
+
 // Transport over TCP, with mutual TLS if credentials are given. Without credentials it listens on
 // and connects to loopback addresses only. Destroy it after the loop has stopped and before the
 // loop is destroyed.

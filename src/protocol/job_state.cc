@@ -148,6 +148,8 @@ void JobState::apply_record(const pb::LogRecord& record) {
       if (record.counters_added().has_scheduler_checkpoint() && get_phase() == pb::PHASE_RUNNING) {
         *fields_.mutable_scheduler_checkpoint() = record.counters_added().scheduler_checkpoint();
       }
+      if (record.counters_added().has_health_checkpoint())
+        *fields_.mutable_health_checkpoint() = record.counters_added().health_checkpoint();
       break;
     case pb::LogRecord::kJobSealed:
       fields_.set_phase(pb::PHASE_SEALED);

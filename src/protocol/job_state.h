@@ -65,6 +65,7 @@ class JobState {
   const pb::LossTrend& get_loss_trend() const { return fields_.loss_trend(); }
   bool is_publishing() const { return fields_.is_publishing(); }
   const pb::JobCounters& get_counters() const { return fields_.counters(); }
+  const pb::HealthCheckpoint& get_health_checkpoint() const { return fields_.health_checkpoint(); }
   const pb::SchedulerCheckpoint& get_scheduler_checkpoint() const {
     return fields_.scheduler_checkpoint();
   }

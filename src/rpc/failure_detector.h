@@ -10,8 +10,12 @@ namespace spotps::rpc {
 // are those of a RunningClock. A wrong verdict costs time, never a result.
 class FailureDetector {
  public:
-  FailureDetector(base::Duration heartbeat_interval, base::TimePoint now)
-      : heartbeat_interval_(heartbeat_interval), heartbeat_time_(now), activity_time_(now) {}
+  FailureDetector(base::Duration heartbeat_interval, base::TimePoint now,
+                  base::Duration recent_delay = {})
+      : heartbeat_interval_(heartbeat_interval),
+        heartbeat_time_(now),
+        activity_time_(now),
+        recent_delay_(recent_delay) {}
 
   void record_heartbeat(base::TimePoint now);
 
@@ -25,6 +29,9 @@ class FailureDetector {
 
   base::Duration get_silence_duration(base::TimePoint now) const { return now - heartbeat_time_; }
 
+  // Returns the decaying maximum of the heartbeats' delays.
+  base::Duration get_recent_delay() const { return recent_delay_; }
+
   // Returns whether cheap precautions are due, such as a backup attempt. Implied by has_failed.
   bool is_suspected(base::TimePoint now) const;
 
@@ -37,7 +44,7 @@ class FailureDetector {
   base::Duration heartbeat_interval_;
   base::TimePoint heartbeat_time_;
   base::TimePoint activity_time_;
-  base::Duration recent_delay_{};  // The decaying maximum of the heartbeats' delays.
+  base::Duration recent_delay_;
   base::Duration shared_silence_{};
 };
 

@@ -181,6 +181,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
       pb::ServerReport& report = *message.mutable_server_report() =
           job_->run_maintenance(disk_server_count_);
       report.set_requests_drain(get_options().has_revocation_notice());
+      report.set_transferred_bytes(get_options().count_transferred_bytes());
       if (report.has_resources()) {
         report.mutable_resources()->set_cpu_seconds(context_.get_options().measure_cpu_seconds());
         report.mutable_resources()->set_busy_seconds(get_options().measure_busy_seconds());

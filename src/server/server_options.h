@@ -108,6 +108,8 @@ struct ServerOptions {
   std::function<void()> release_free_memory = [] {};
   // Once it returns true, the server asks to be drained.
   std::function<bool()> has_revocation_notice = [] { return false; };
+  // Counts the bytes to and from all peers but coordinators, those of incomplete frames too.
+  std::function<uint64_t()> count_transferred_bytes = [] { return 0; };
   std::function<double()> measure_cpu_seconds = [] { return 0.0; };
   // The integral of the CPU utilization over time; see base::CpuLoadMeter.
   std::function<double()> measure_busy_seconds = [] { return 0.0; };

@@ -318,6 +318,9 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   options.measure_free_memory = [&host](bool) { return host.free_memory_bytes; };
   options.has_revocation_notice = [&host] { return host.has_revocation_notice; };
   options.measure_busy_seconds = [&host] { return host.measure_busy_seconds(); };
+  options.count_transferred_bytes = [this, &host] {
+    return network.count_transferred_bytes(host.name);
+  };
   options.open_upload_directory = [this](const auto&...) {
     return submitter.bucket.open_directory();
   };

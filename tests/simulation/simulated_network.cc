@@ -204,6 +204,10 @@ void SimulatedNetwork::deliver_segment(net::ConnectionId id, const Segment& segm
     return;
   }
   socket.is_known = true;
+  if (!segment.payload.empty()) {
+    transferred_bytes_[socket.address] += segment.payload.size();
+    transferred_bytes_[peer.address] += segment.payload.size();
+  }
   socket.owner->handler->handle_frame(id, peer.owner->role, {segment.header, segment.payload});
 }
 

@@ -50,6 +50,9 @@ class SimulatedNetwork {
   // keepalive timeout, or when they send to a successor at the same address.
   void disconnect_process(const std::string& address, bool is_silent);
 
+  // Returns the bytes of the delivered payloads that the named process has sent or received.
+  uint64_t count_transferred_bytes(const std::string& name) { return transferred_bytes_[name]; }
+
   // Of every process that has ever been added.
   std::set<std::string> list_names() const;
 
@@ -115,6 +118,7 @@ class SimulatedNetwork {
   std::deque<Endpoint> endpoints_;
   std::map<std::string, Endpoint*> endpoints_by_address_;
   std::set<std::string> silent_addresses_;
+  std::map<std::string, uint64_t> transferred_bytes_;
   std::deque<Socket> sockets_;
   std::set<net::ConnectionId> sockets_with_held_segments_;
   std::set<std::pair<std::string, std::string>> cut_links_;

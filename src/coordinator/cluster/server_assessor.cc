@@ -12,20 +12,24 @@ namespace {
 // Replicas move during a job only off a server that is slower than assumed by this fraction.
 constexpr double kSpeedTolerance = 0.2;
 
-double compute_average_rate(const protocol::JobState& state) {
-  return state.get_committed_unit_count() / std::max(state.get_counters().training_seconds(), 1.0);
+// Returns whether the next coordinator would place replicas or time out servers differently.
+bool has_new_verdict(const pb::HealthCheckpoint& checkpoint, const pb::HealthCheckpoint& logged) {
+  const auto get_verdict = [](const pb::HealthCheckpoint::Server& server) {
+    return std::tuple(server.missing_share(), server.fault_count(), server.silence_ms() > 0);
+  };
+  return !std::ranges::equal(checkpoint.servers(), logged.servers(), {}, get_verdict, get_verdict);
 }
 
 }  // namespace
 
-ServerAssessor::ServerAssessor(CoordinatorContext& context, const LogWriter& log,
-                               ServerSessions& servers, const WorkerSessions& workers)
+ServerAssessor::ServerAssessor(CoordinatorContext& context, LogWriter& log, ServerSessions& servers,
+                               const WorkerSessions& workers)
     : context_(context),
       log_(log),
       servers_(servers),
       workers_(workers),
       shares_(log.get_pending_state().get_committed_unit_count(),
-              compute_average_rate(log.get_pending_state()), context.get_running_time()) {}
+              log.get_pending_state().get_health_checkpoint(), context.get_running_time()) {}
 
 std::string ServerAssessor::get_last_error(protocol::ServerId server_id) const {
   const ServerHealth& server = servers_.get_servers()[server_id];
@@ -141,29 +145,26 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
     const base::Duration disk_stall = std::chrono::milliseconds(std::max(
         server.report.sync_stall_ms(), awaits_sync_only ? server.report.checkpoint_stall_ms() : 0));
     const base::Duration delay = std::max({server.silence_duration, server.log_delay, disk_stall});
-    const auto waiting_worker_count = reports.worker_counts_by_server[server_id];
-    const bool is_late = 2 * waiting_worker_count > reports.busy_worker_count;
-    const bool is_delaying = 5 * waiting_worker_count > reports.busy_worker_count;
     // A healthy server has a backlog too while it receives replicas.
     const bool is_overloaded = !overload_reasons[server_id].empty() &&
                                log_.get_pending_state().count_under_replicated_shards() == 0;
-    // Until a server's hello arrives or a shared silence ends, only its failure detector may
-    // replace it.
-    const bool is_serving =
-        log_.is_job_running() && server.liveness == Liveness::kLive && !server.is_silence_shared;
-    // Its replicas would only add to the load of the others.
-    const bool shares_shortage = is_shared && lacks_capacity(server);
-    const bool is_blocking_sync = awaits_sync_only && server.liveness == Liveness::kLive &&
-                                  disk_stall >= rpc::kReassignmentDeadline;
+    double waiting_fraction = static_cast<double>(reports.worker_counts_by_server[server_id]) /
+                              std::max<double>(reports.busy_worker_count, 1);
+    if (is_overloaded) waiting_fraction = 1;
+    // In a shared shortage, its replicas would only add to the load of the others.
+    if (!log_.is_job_running() || (is_shared && lacks_capacity(server))) waiting_fraction = 0;
+    if (awaits_sync_only && disk_stall >= rpc::kReassignmentDeadline) waiting_fraction = 1;
     observations.push_back(
         {.is_lost = server.liveness == Liveness::kLost,
+         .is_undecided = server.liveness == Liveness::kUnknown || server.is_silence_shared,
          .is_punctual = delay < rpc::kLateHeartbeatDelay,
-         .is_blocking =
-             is_blocking_sync || (is_serving && (is_late || is_overloaded) && !shares_shortage),
-         .is_delaying = is_serving && is_delaying,
+         .is_disk_stalled = disk_stall >= rpc::kLateHeartbeatDelay,
+         .waiting_fraction = waiting_fraction,
+         .transferred_bytes = server.report.incarnation() != 0
+                                  ? std::optional(server.report.transferred_bytes())
+                                  : std::nullopt,
          .lacks_capacity = lacks_capacity(server),
-         .cannot_copy = has_unreachable_source(server_id),
-         .disk_stall = disk_stall});
+         .cannot_copy = has_unreachable_source(server_id)});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
@@ -174,6 +175,28 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
                                   ? "it could not copy replicas from other servers"
                                   : "it was too slow: the job waited for it";
   }
+}
+
+// The log of a job that makes no progress must not grow.
+void ServerAssessor::log_checkpoint() {
+  pb::HealthCheckpoint checkpoint = shares_.make_checkpoint();
+  for (int server_id = 0; server_id < checkpoint.servers_size(); ++server_id) {
+    const ServerHealth& server = servers_.get_servers()[server_id];
+    auto& entry = *checkpoint.mutable_servers(server_id);
+    entry.set_heartbeat_delay_ms(server.heartbeat_delay / std::chrono::milliseconds(1));
+    if (!server.is_suspected) continue;
+    entry.set_silence_ms(std::min(server.silence_duration, rpc::kReassignmentDeadline) /
+                         std::chrono::milliseconds(1));
+  }
+  const base::Duration interval = context_.get_time_since(checkpoint_time_);
+  const bool is_due = interval >= context_.options.counter_interval &&
+                      shares_.get_time_without_commits() < interval;
+  if (!is_due && !has_new_verdict(checkpoint, log_.get_pending_state().get_health_checkpoint()))
+    return;
+  checkpoint_time_ = context_.get_running_time();
+  pb::LogRecord record;
+  *record.mutable_counters_added()->mutable_health_checkpoint() = std::move(checkpoint);
+  log_.append(std::move(record));
 }
 
 void ServerAssessor::update_speeds() {

@@ -16,13 +16,15 @@ namespace spotps::coordinator {
 // server: its availability, share, speed and room.
 class ServerAssessor {
  public:
-  ServerAssessor(CoordinatorContext& context, const LogWriter& log, ServerSessions& servers,
+  ServerAssessor(CoordinatorContext& context, LogWriter& log, ServerSessions& servers,
                  const WorkerSessions& workers);
 
   void log_liveness_changes();
   // Both require a shard map. overload_reasons has an entry for each server; see GrantGate.
   void update_shares(const std::vector<std::string>& overload_reasons);
   void update_speeds();
+  // Logs what the next coordinator continues with, if that is due. Call it after update_shares.
+  void log_checkpoint();
 
   // With availability and speed only.
   std::vector<ServerCapacity> list_liveness() const;
@@ -43,10 +45,11 @@ class ServerAssessor {
   bool lacks_capacity(const ServerHealth& server) const;
 
   CoordinatorContext& context_;
-  const LogWriter& log_;
+  LogWriter& log_;
   ServerSessions& servers_;
   const WorkerSessions& workers_;
   ShareController shares_;
+  base::TimePoint checkpoint_time_ = context_.get_running_time();
   SpeedMeter speed_meter_;
   uint64_t metered_map_version_ = 0;
   std::set<protocol::ServerId> logged_losses_;

@@ -38,13 +38,26 @@ void ServerMonitor::start_monitoring(const protocol::JobState& state,
     return searching_nonces.contains(server.process_nonce());
   };
   const bool are_most_searching = 2 * std::ranges::count_if(servers, is_searching) > servers.size();
+  const auto& logged_servers = state.get_health_checkpoint().servers();
+  const base::TimePoint now = context_.get_running_time();
+  constexpr base::Duration kMaxUnprobedSilence = rpc::kNodeTimeout - rpc::kLateHeartbeatDelay;
   for (const pb::ShardMap::Server& server : servers) {
-    base::TimePoint contact_time = context_.get_running_time();
-    if (are_most_searching && !is_searching(server)) {
-      contact_time -= rpc::kNodeTimeout - rpc::kLateHeartbeatDelay;
+    const auto server_id = static_cast<int>(servers_.size());
+    const pb::HealthCheckpoint::Server logged = server_id < logged_servers.size()
+                                                    ? logged_servers[server_id]
+                                                    : pb::HealthCheckpoint::Server();
+    base::Duration silence{};
+    if (!is_searching(server)) {
+      silence = std::chrono::milliseconds(logged.silence_ms());
+      if (are_most_searching) silence += kMaxUnprobedSilence;
     }
+    rpc::FailureDetector detector(
+        rpc::kHeartbeatInterval,
+        now - std::min(silence, kMaxUnprobedSilence + rpc::kMaxTimeoutExtension),
+        std::chrono::milliseconds(logged.heartbeat_delay_ms()));
+    detector.record_activity(now - std::min(silence, kMaxUnprobedSilence));
     servers_.emplace_back();
-    contacts_.push_back({{rpc::kHeartbeatInterval, contact_time}});
+    contacts_.push_back({detector});
     handle_session_end(servers_.size() - 1, server.name(), server.address());
   }
 }
@@ -138,6 +151,7 @@ void ServerMonitor::tick(const protocol::JobState& state, protocol::LogIndex dur
     Contact& contact = contacts_[server_id];
     server.is_suspected = contact.detector.is_suspected(now);
     server.silence_duration = contact.detector.get_silence_duration(now);
+    server.heartbeat_delay = contact.detector.get_recent_delay();
     if (server.report.received_index() >= contact.awaited_index) {
       contact.awaited_index = durable_index;
       contact.await_time = now;

@@ -25,7 +25,8 @@ struct ServerHealth {
   bool is_suspected = false;
   bool is_silence_shared = false;  // No fault of one machine or zone explains its silence.
   base::Duration silence_duration{};
-  base::Duration log_delay{};  // For how long it has not reported some durable batch.
+  base::Duration heartbeat_delay{};  // See FailureDetector::get_recent_delay.
+  base::Duration log_delay{};        // For how long it has not reported some durable batch.
   // When it last reported an overload with a scarce resource.
   std::optional<base::TimePoint> shortage_time;
   pb::ServerReport report;         // The latest of its current incarnation; empty before the first.
@@ -48,7 +49,8 @@ class ServerMonitor {
 
   // Resets, and starts to probe the servers of state. searching_nonces is the result of
   // LeaderMonitor::list_searching_servers at the takeover. If it has most servers, the others have
-  // been silent since the previous leader failed, and get only the time to answer a probe.
+  // been silent since the previous leader failed. A silence that it has logged counts too. Every
+  // server gets at least the time to answer a probe.
   void start_monitoring(const protocol::JobState& state,
                         const std::set<uint64_t>& searching_nonces);
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "rpc/timing.h"
 #include "unit/coordinator/test_maps.h"
 
 namespace spotps::coordinator {
@@ -10,16 +11,20 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kNormalRate = 1000;
+constexpr base::Duration kReportDelay = rpc::kWorkerHeartbeatInterval;
 
 class ShareControllerTest : public testing::Test {
  protected:
   ShareControllerTest() { run_for(1s); }
 
-  // Replicas move and are synced at once. Returns the number of reductions.
+  // Replicas move and are synced at once. The servers' bytes follow the commits, unless
+  // bytes_per_second is set. Returns the number of reductions.
   size_t run_for(base::Duration duration, int units_per_second = kNormalRate) {
     size_t reduction_count = 0;
     for (const base::TimePoint end_time = now + duration; now < end_time;) {
       unit_count += units_per_second / 10;
+      byte_count += bytes_per_second.value_or(units_per_second) / 10;
+      for (ServerObservation& server : servers) server.transferred_bytes = byte_count;
       reduction_count += controller.update(test.map, servers, unit_count, now += 100ms).size();
       for (protocol::ServerId server_id = 0; server_id < servers.size(); ++server_id) {
         test.capacities[server_id] = {
@@ -41,29 +46,44 @@ class ShareControllerTest : public testing::Test {
     for (base::Duration elapsed_time{}; elapsed_time < duration; elapsed_time += 100ms) {
       for (ServerObservation& server : std::span(servers).first(server_count)) {
         server = {.is_punctual = false,
-                  .is_blocking = is_outlier,
-                  .is_delaying = is_outlier,
-                  .disk_stall = server.disk_stall + 100ms};
+                  .is_disk_stalled = true,
+                  .waiting_fraction = is_outlier ? 1.0 : 0.0};
       }
       reduction_count += run_for(100ms, 0);
     }
     return reduction_count;
   }
 
+  // Commits stop, and after kReportDelay the workers report the servers.
+  size_t block_job(const std::vector<protocol::ServerId>& server_ids, base::Duration duration) {
+    size_t reduction_count = run_for(kReportDelay, 0);
+    for (const protocol::ServerId server_id : server_ids) servers[server_id].waiting_fraction = 1;
+    return reduction_count + run_for(duration, 0);
+  }
+
+  void fail_over() { controller = ShareController(unit_count, controller.make_checkpoint(), now); }
+
+  static pb::HealthCheckpoint make_initial_checkpoint() {
+    pb::HealthCheckpoint checkpoint;
+    checkpoint.set_normal_units_per_second(kNormalRate);
+    return checkpoint;
+  }
+
   TestMap test{7, 1, 28};
   std::vector<ServerObservation> servers{7};
   base::TimePoint now;
   uint64_t unit_count = 0;
-  ShareController controller{unit_count, kNormalRate, now};
+  uint64_t byte_count = 0;
+  std::optional<int> bytes_per_second;
+  ShareController controller{unit_count, make_initial_checkpoint(), now};
 };
 
 TEST_F(ShareControllerTest, AServerThatStopsTheJobIsEvictedAfterASecondAndReturnsGradually) {
-  servers[2].is_blocking = true;
-  EXPECT_EQ(run_for(900ms, 0), 0);
+  EXPECT_EQ(block_job({2}, 900ms), 0);
   EXPECT_EQ(run_for(100ms, 0), 1);
   run_for(10min);
   EXPECT_TRUE(controller.is_evicted(2));
-  servers[2].is_blocking = false;
+  servers[2].waiting_fraction = 0;
   run_for(3s);
   for (const int expected_count : {0, 2, 4, 8}) {
     EXPECT_EQ(test.count_replicas()[2], expected_count);
@@ -72,20 +92,18 @@ TEST_F(ShareControllerTest, AServerThatStopsTheJobIsEvictedAfterASecondAndReturn
 }
 
 TEST_F(ShareControllerTest, AServerThatLacksCapacityIsNotEvicted) {
-  servers[2] = {.is_blocking = true, .is_delaying = true, .lacks_capacity = true};
+  servers[2] = {.waiting_fraction = 1, .lacks_capacity = true};
   EXPECT_EQ(run_for(30s, 0), 1);
   EXPECT_EQ(controller.get_share(2), 0.75);
 }
 
 TEST_F(ShareControllerTest, AServerThatIsEvictedAgainDuringItsReturnWaitsForAMinute) {
-  servers[2].is_blocking = true;
-  EXPECT_EQ(run_for(1s, 0), 1);
-  servers[2].is_blocking = false;
+  EXPECT_EQ(block_job({2}, 1s), 1);
+  servers[2].waiting_fraction = 0;
   run_for(4200ms);
   EXPECT_EQ(test.count_replicas()[2], 2);
-  servers[2].is_blocking = true;
-  EXPECT_EQ(run_for(1s, 0), 1);
-  servers[2].is_blocking = false;
+  EXPECT_EQ(block_job({2}, 1s), 1);
+  servers[2].waiting_fraction = 0;
   run_for(1min);
   EXPECT_TRUE(controller.is_evicted(2));
   run_for(5s);
@@ -94,8 +112,7 @@ TEST_F(ShareControllerTest, AServerThatIsEvictedAgainDuringItsReturnWaitsForAMin
 
 TEST_F(ShareControllerTest, AServerWhoseLoadDelaysAllHeartbeatsWaitsForAMinute) {
   for (ServerObservation& server : servers) server.is_punctual = false;
-  servers[2].is_blocking = true;
-  EXPECT_EQ(run_for(1s, 0), 1);
+  EXPECT_EQ(block_job({2}, 1s), 1);
   std::ranges::fill(servers, ServerObservation());
   run_for(1min);
   EXPECT_TRUE(controller.is_evicted(2));
@@ -104,8 +121,7 @@ TEST_F(ShareControllerTest, AServerWhoseLoadDelaysAllHeartbeatsWaitsForAMinute) 
 }
 
 TEST_F(ShareControllerTest, AnEvictedServerWithAFewLateHeartbeatsDoesNotReturn) {
-  servers[2].is_blocking = true;
-  EXPECT_EQ(run_for(1s, 0), 1);
+  EXPECT_EQ(block_job({2}, 1s), 1);
   for (int count = 0; count < 20; ++count) {
     servers[2] = {.is_punctual = false};
     run_for(100ms);
@@ -118,23 +134,21 @@ TEST_F(ShareControllerTest, AnEvictedServerWithAFewLateHeartbeatsDoesNotReturn) 
 }
 
 TEST_F(ShareControllerTest, TwoServersAreEvictedAtOnce) {
-  servers[1].is_blocking = servers[2].is_blocking = true;
-  EXPECT_EQ(run_for(1200ms, 0), 2);
+  EXPECT_EQ(block_job({1, 2}, 1200ms), 2);
   EXPECT_EQ(test.count_replicas()[1] + test.count_replicas()[2], 0);
 }
 
 TEST_F(ShareControllerTest, NoSecondServerIsEvictedWhileMostHeartbeatsAreIrregular) {
-  servers[1].is_blocking = true;
-  EXPECT_EQ(run_for(1200ms, 0), 1);
+  EXPECT_EQ(block_job({1}, 1200ms), 1);
   for (ServerObservation& server : servers) server.is_punctual = false;
-  servers[2].is_blocking = true;
+  servers[2].waiting_fraction = 1;
   EXPECT_EQ(run_for(3s, 0), 0);
   for (ServerObservation& server : servers) server.is_punctual = true;
   EXPECT_EQ(run_for(6s, 0), 1);
 }
 
 TEST_F(ShareControllerTest, NoneIsEvictedWhenMostServersBlock) {
-  for (size_t index = 0; index < 4; ++index) servers[index].is_blocking = true;
+  for (size_t index = 0; index < 4; ++index) servers[index].waiting_fraction = 1;
   EXPECT_EQ(run_for(1min, 0), 0);
 }
 
@@ -149,11 +163,10 @@ TEST_F(ShareControllerTest, TheLastServersToFinishTheirCheckpointsAreNotEvicted)
 
 TEST_F(ShareControllerTest, NoneIsEvictedWhileAllDisksStallEqually) {
   EXPECT_EQ(stall_disks(7, 2s), 0);
-  servers[2].is_blocking = true;
+  servers[2].waiting_fraction = 1;
   run_for(20s, 0);
   EXPECT_FALSE(controller.is_evicted(2));
-  servers[2].disk_stall = 5s;
-  run_for(1s, 0);
+  stall_disks(3, 5s);
   EXPECT_TRUE(controller.is_evicted(2));
 }
 
@@ -172,6 +185,7 @@ TEST_F(ShareControllerTest, AnOldCommonStallDoesNotDelayTheEvictionOfAHungDisk) 
   EXPECT_EQ(stall_disks(7, 4s), 0);
   std::ranges::fill(servers, ServerObservation());
   run_for(10s);
+  run_for(rpc::kLateHeartbeatDelay, 0);  // A write is overdue only after this.
   EXPECT_EQ(stall_disks(1, 1s), 1);
 }
 
@@ -195,17 +209,45 @@ TEST_F(ShareControllerTest, AServerWithAStalledDiskReceivesNoReplicas) {
 }
 
 TEST_F(ShareControllerTest, TheBottleneckOfASaturatedClusterIsReducedOnlyWhileThatHelps) {
-  servers[2].is_blocking = true;
+  servers[2].waiting_fraction = 1;
   EXPECT_EQ(run_for(5min), 1);
   EXPECT_EQ(test.count_replicas()[2], 6);
   EXPECT_EQ(run_for(5min, kNormalRate * 6 / 5), 1);
   EXPECT_EQ(test.count_replicas()[2], 5);
 }
 
+// After a failover it works through the stages of aborted attempts, and after a change of the map
+// through repeated ones.
+TEST_F(ShareControllerTest, AServerWhoseBytesProgressIsNotEvictedAlthoughNothingCommits) {
+  bytes_per_second = kNormalRate;
+  block_job({2}, 30s);
+  EXPECT_EQ(controller.get_share(2), 0.75);
+}
+
+TEST_F(ShareControllerTest, AServerThatLosesAThirdOfItsSpeedKeepsMostOfItsShare) {
+  servers[2].waiting_fraction = 1;
+  EXPECT_EQ(run_for(8s, kNormalRate * 2 / 3), 1);
+  EXPECT_EQ(controller.get_share(2), 0.75);
+}
+
+TEST_F(ShareControllerTest, AFailoverKeepsScoresAndProbations) {
+  EXPECT_EQ(block_job({2}, 700ms), 0);
+  fail_over();
+  EXPECT_EQ(run_for(400ms, 0), 1);
+  servers[2].waiting_fraction = 0;
+  for (int count = 0; count < 3; ++count) {
+    run_for(1s);
+    fail_over();
+    EXPECT_TRUE(controller.is_evicted(2));
+  }
+  run_for(2s);
+  EXPECT_FALSE(controller.is_evicted(2));
+}
+
 // The controller has never measured the job's rate without the fault.
 class ShareControllerAtJobStartTest : public ShareControllerTest {
  protected:
-  ShareControllerAtJobStartTest() { controller = ShareController(unit_count, 0, now); }
+  ShareControllerAtJobStartTest() { controller = ShareController(unit_count, {}, now); }
 
   // The servers delay a minority of the workers, and one heartbeat per second is overdue.
   size_t run_with_packet_loss(const std::vector<protocol::ServerId>& server_ids,
@@ -213,7 +255,7 @@ class ShareControllerAtJobStartTest : public ShareControllerTest {
     size_t reduction_count = 0;
     for (base::Duration elapsed_time{}; elapsed_time < duration; elapsed_time += 100ms) {
       for (const protocol::ServerId server_id : server_ids)
-        servers[server_id] = {.is_punctual = elapsed_time % 1s != 0s, .is_delaying = true};
+        servers[server_id] = {.is_punctual = elapsed_time % 1s != 0s, .waiting_fraction = 0.4};
       reduction_count += run_for(100ms, units_per_second);
     }
     return reduction_count;
@@ -250,7 +292,7 @@ TEST_F(ShareControllerAtJobStartTest, NoneIsEvictedWhenMostServersHavePacketLoss
 TEST_F(ShareControllerAtJobStartTest, ASaturatedServerWithRareStallsIsReducedOnceAndNotEvicted) {
   size_t reduction_count = 0;
   for (int stall_count = 0; stall_count < 10; ++stall_count) {
-    servers[2] = {.is_blocking = true, .is_delaying = true};
+    servers[2] = {.waiting_fraction = 1};
     reduction_count += run_for(30s);
     servers[2].is_punctual = false;
     reduction_count += run_for(100ms);
