@@ -3,17 +3,29 @@
 #include <algorithm>
 #include <numeric>
 #include <tuple>
-#include <vector>
 
-#include "protocol/identifiers.h"
 #include "protocol/window_state.h"
 
 namespace spotps::coordinator {
+namespace {
+
+// Returns the shard of each of the first shard_count dense keys; none without a windowed table.
+std::vector<protocol::ShardId> list_dense_key_shards(const pb::JobSpec& spec,
+                                                     uint32_t shard_count) {
+  if (std::ranges::none_of(spec.tables(), protocol::is_windowed, &pb::TableSpec::optimizer))
+    return {};
+  const uint64_t first_key = spec.model() == "custom" ? protocol::kFirstCustomDenseKey : 0;
+  std::vector<protocol::ShardId> shards(shard_count);
+  for (uint32_t index = 0; index < shard_count; ++index)
+    shards[index] = protocol::get_shard(first_key + index, shard_count);
+  return shards;
+}
+
+}  // namespace
 
 // The number of rows is unknown, but their keys are consecutive. So each key in turn puts its shard
 // on the servers with the fewest earlier keys, which is about even wherever the keys end.
 void spread_dense_rows(const pb::JobSpec& spec, pb::ShardMapChanged& first_map) {
-  if (std::ranges::none_of(spec.tables(), protocol::is_windowed, &pb::TableSpec::optimizer)) return;
   auto& placements = *first_map.mutable_placements();
   const int shard_count = placements.size();
   std::vector<int> replica_counts(protocol::kMaxServerCount);
@@ -30,9 +42,8 @@ void spread_dense_rows(const pb::JobSpec& spec, pb::ShardMapChanged& first_map) 
   };
   std::vector<int> unplaced_shards(shard_count);
   std::iota(unplaced_shards.begin(), unplaced_shards.end(), 0);
-  const uint64_t first_key = spec.model() == "custom" ? protocol::kFirstCustomDenseKey : 0;
-  for (uint64_t key = first_key; key < first_key + shard_count; ++key) {
-    const auto shard = static_cast<int>(protocol::get_shard(key, shard_count));
+  for (const protocol::ShardId key_shard : list_dense_key_shards(spec, shard_count)) {
+    const auto shard = static_cast<int>(key_shard);
     auto& servers = *placements[shard].mutable_server_ids();
     if (std::ranges::binary_search(unplaced_shards, shard)) {
       servers.Swap(
@@ -42,6 +53,18 @@ void spread_dense_rows(const pb::JobSpec& spec, pb::ShardMapChanged& first_map) 
     for (const protocol::ServerId server : servers) ++replica_counts[server];
     ++preferred_counts[servers[0]];
   }
+}
+
+std::vector<protocol::ShardId> sort_shards_by_dense_keys(const pb::JobSpec& spec) {
+  std::vector<size_t> first_key_indexes(spec.shard_count(), SIZE_MAX);
+  size_t key_index = 0;
+  for (const protocol::ShardId shard : list_dense_key_shards(spec, spec.shard_count()))
+    first_key_indexes[shard] = std::min(first_key_indexes[shard], key_index++);
+  std::vector<protocol::ShardId> shards(spec.shard_count());
+  std::iota(shards.begin(), shards.end(), 0);
+  std::ranges::stable_sort(shards, {},
+                           [&](protocol::ShardId shard) { return first_key_indexes[shard]; });
+  return shards;
 }
 
 }  // namespace spotps::coordinator

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <vector>
+
+#include "protocol/identifiers.h"
 #include "protocol/job.pb.h"
 #include "protocol/log.pb.h"
 
@@ -10,5 +13,9 @@ namespace spotps::coordinator {
 // that those rows are spread evenly; each server keeps its numbers of replicas and of preferences.
 // See journal/dense-wire.md.
 void spread_dense_rows(const pb::JobSpec& spec, pb::ShardMapChanged& first_map);
+
+// Returns the job's shards, those of its first dense rows first. Lost replicas that are replaced in
+// this order, each by the least loaded server, spread those rows evenly again.
+std::vector<protocol::ShardId> sort_shards_by_dense_keys(const pb::JobSpec& spec);
 
 }  // namespace spotps::coordinator

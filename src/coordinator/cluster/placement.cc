@@ -121,9 +121,10 @@ class ReplacementPlanner {
                      std::span<const double> shard_weights)
       : map_(map), capacities_(capacities), layout_(map, capacities, shard_weights) {}
 
-  Replacements plan_change() {
-    for (protocol::ShardId shard = 0; shard < layout_.get_shard_count(); ++shard) {
-      if (!replace_faulty_replica(shard)) return {.lacks_capacity = true};
+  Replacements plan_change(std::span<const protocol::ShardId> shard_order) {
+    for (protocol::ShardId index = 0; index < layout_.get_shard_count(); ++index) {
+      if (!replace_faulty_replica(shard_order.empty() ? index : shard_order[index]))
+        return {.lacks_capacity = true};
     }
     for (const auto& [shard, partners] : evictions_) evict_replica(shard, partners);
     if (layout_.make_change().placements().empty()) return {};
@@ -232,8 +233,9 @@ pb::ShardMapChanged plan_first_map(const pb::ShardMap& map, uint32_t shard_count
 }
 
 Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities,
-                               std::span<const double> shard_weights) {
-  return ReplacementPlanner(map, capacities, shard_weights).plan_change();
+                               std::span<const double> shard_weights,
+                               std::span<const protocol::ShardId> shard_order) {
+  return ReplacementPlanner(map, capacities, shard_weights).plan_change(shard_order);
 }
 
 pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,

@@ -28,9 +28,11 @@ struct Replacements {
 
 // Replaces at most one replica of each shard: one that is lost, on the same machine as a partner,
 // stalled beside a synced partner, or on a server with a share of 0. A shard whose replicas are
-// all lost waits for one of them or, if none was synced, for a retired one.
+// all lost waits for one of them or, if none was synced, for a retired one. shard_order has
+// every shard, or is empty for the ascending order.
 Replacements plan_replacements(const pb::ShardMap& map, std::span<const ServerCapacity> capacities,
-                               std::span<const double> shard_weights = {});
+                               std::span<const double> shard_weights = {},
+                               std::span<const protocol::ShardId> shard_order = {});
 
 // Moves one replica of some fully synced shards, off servers that are draining or above their
 // capacity, out of the zone of a partner, and from servers with many replicas for their speed to

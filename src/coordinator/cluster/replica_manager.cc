@@ -246,7 +246,8 @@ void ReplicaManager::replace_replicas() {
     return;
   }
   Replacements replacements =
-      plan_replacements(get_map(), capacities, assessor_.list_shard_weights());
+      plan_replacements(get_map(), capacities, assessor_.list_shard_weights(),
+                        sort_shards_by_dense_keys(log_.get_pending_state().get_spec()));
   lacks_capacity_ = replacements.lacks_capacity;
   log_only_.defer_copies(get_map(), replacements.change);
   append_change(std::move(replacements.change));

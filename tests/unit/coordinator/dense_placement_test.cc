@@ -4,6 +4,7 @@
 
 #include "coordinator/cluster/placement.h"
 #include "protocol/window_state.h"
+#include "unit/coordinator/test_maps.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -48,6 +49,31 @@ TEST(DensePlacementTest, SpreadsAFewDozenRowsAndKeepsThePlacements) {
       EXPECT_LE(count_busiest_replicas(map, first_key, row_count), even_count + 1)
           << model << row_count;
     }
+  }
+}
+
+TEST(DensePlacementTest, SpreadsTheRowsOfALostZone) {
+  pb::JobSpec spec;
+  spec.set_model("dcn");
+  spec.set_shard_count(kShardCount);
+  spec.add_tables()->set_optimizer(pb::OPTIMIZER_MUON);
+  for (uint32_t lost_zone = 0; lost_zone < 3; ++lost_zone) {
+    TestMap test(kServerCount, 1, kShardCount, 2, /*zone_count=*/3);
+    test.map.clear_shards();
+    pb::ShardMapChanged first_map = plan_first_map(test.map, kShardCount, test.capacities, 2);
+    spread_dense_rows(spec, first_map);
+    test.apply(first_map);
+    for (uint32_t server = lost_zone; server < kServerCount; server += 3)
+      test.capacities[server].availability = Availability::kLost;
+    const pb::ShardMapChanged change =
+        plan_replacements(test.map, test.capacities, {}, sort_shards_by_dense_keys(spec)).change;
+    for (const auto& placement : change.placements())
+      *first_map.mutable_placements(static_cast<int>(placement.shard())) = placement;
+    test.apply(change);
+    EXPECT_EQ(std::ranges::max(test.count_replicas()), 18);
+    // In the ascending order of shards, the busiest server has up to 3, 5 and 10.
+    for (const auto& [row_count, max_count] : {std::pair(12, 2), {24, 3}, {44, 8}})
+      EXPECT_LE(count_busiest_replicas(first_map, 0, row_count), max_count) << row_count;
   }
 }
 
