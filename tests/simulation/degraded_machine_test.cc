@@ -3,7 +3,6 @@
 
 #include "simulation/degraded_machine.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/loaded_cluster.h"
@@ -54,14 +53,43 @@ INSTANTIATE_TEST_SUITE_P(
              std::string(std::get<1>(test.param) ? "WithCoordinator" : "");
     });
 
-// An expected failure: journal/bugs/moderate-loss-never-evicted.md.
 TEST_F(LoadedClusterTest, ModeratePacketLossDoesNotHoldTheFleet) {
   const size_t index = find_active_index();
   for (const std::string& name : {cluster.servers[index].name, cluster.coordinators[index].name}) {
     cluster.store.loss_probabilities[name] = cluster.network.links[name].packet_loss = 0.02;
   }
-  const double relative_rate = measure_throughput(60s).relative_rate;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(relative_rate, 0.88), "");
+  EXPECT_GE(measure_throughput(60s).relative_rate, 0.88);
+}
+
+TEST_F(LoadedClusterTest, AnEvictedServerStaysEvictedAcrossFailovers) {
+  DegradedMachine machine(cluster, kPlainServerIndex,
+                          {DegradationKind::kSlowLink, link_bytes_per_second / 4});
+  // Without replicas it looks healthy, and its second eviction lasts for a minute.
+  simulator.run_for(15s);
+  const uint64_t map_version = cluster.get_job_state().get_shard_map().version();
+  for (int failover_count = 0; failover_count < 3; ++failover_count) {
+    Host& coordinator = *cluster.find_active_coordinator();
+    cluster.crash_host(coordinator, /*is_power_loss=*/false);
+    simulator.run_for(8s);
+    cluster.start_host(coordinator);
+  }
+  EXPECT_EQ(get_status().term(), 4);
+  EXPECT_EQ(cluster.get_job_state().get_shard_map().version(), map_version);
+}
+
+TEST_F(LoadedClusterTest, FailoversDoNotRestartTheTimeoutOfServersThatFellSilentTogether) {
+  const base::TimePoint start_time = simulator.now();
+  for (const size_t index : {3, 4})
+    cluster.crash_host(cluster.servers[index], /*is_power_loss=*/true);
+  simulator.run_for(4s);
+  cluster.crash_host(*cluster.find_active_coordinator(), /*is_power_loss=*/false);
+  simulator.run_for(500ms);
+  EXPECT_TRUE(simulator.run_until(
+      [&] {
+        return std::ranges::count(get_status().servers(), "lost", &pb::ServerStatus::state) == 2;
+      },
+      10s));
+  EXPECT_LT(base::to_seconds(simulator.now() - start_time), 6.5);
 }
 
 TEST_F(LoadedClusterTest, ASilentServerIsReplacedQuicklyAndItsReturnCostsLittle) {

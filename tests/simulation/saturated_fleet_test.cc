@@ -24,7 +24,7 @@ class SaturatedFleetTest : public LoadedClusterTest {
             .keys_per_unit = 100,
             .compute_time = 250ms,
             .warm_up_time = 5s,
-            .link_utilization = 1.2};
+            .link_utilization = 2};
   }
 
   static ClusterShape make_fleet_shape() {
@@ -70,7 +70,7 @@ class SaturatedFleetTest : public LoadedClusterTest {
 };
 
 TEST_F(SaturatedFleetTest, ABottleneckThatMovesEvictsNoServer) {
-  EXPECT_GE(measure_throughput(40s).relative_rate, 0.8);
+  EXPECT_GE(measure_throughput(20s).relative_rate, 0.8);
   expect_no_running_server_lost();
 }
 

@@ -197,7 +197,7 @@ std::optional<std::string> ShareController::reduce_share(protocol::ServerId serv
   if (is_severe || (is_intermittent(server) && !observation.lacks_capacity)) {
     // A fault that outlasts a probation shows only under load, and each retry costs the job time.
     // It costs seconds if the load also delays this coordinator's messages.
-    const bool is_returning = server.fault_count > 0 && server.share < 1;
+    const bool is_returning = server.fault_count > (server.share < 1 ? 0 : 1);
     add_fault(server, is_returning || are_most_irregular_ ? kMaxFaultCount : 2);
     return is_severe ? "is evicted: it sends heartbeats, but the job waits for it"
                      : "is evicted: it stalls intermittently, and workers wait for it";
