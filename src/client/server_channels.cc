@@ -20,12 +20,24 @@ constexpr uint32_t kMaxTimeoutDoublingCount = 3;
 // A timeout allows for transferring its request and its reply at 10 MB/s.
 constexpr base::Duration kTransferTimePerByte = std::chrono::nanoseconds(100);
 
-base::Duration compute_timeout(const ServerChannels::Request& request) {
+int64_t count_payload_bytes(const ServerChannels::Request& request) {
   auto payload_bytes = static_cast<int64_t>(request.reply_bytes);
   for (const base::Buffer& part : request.payload_parts) payload_bytes += std::ssize(part.span());
+  return payload_bytes;
+}
+
+// A proxy acknowledges megabytes that it has yet to forward, which hides their progress. Returns
+// whether request is a stage that is still on its way at 100 kB/s.
+bool may_be_in_transit(const ServerChannels::Request& request, base::Duration age) {
+  return request.message.has_stage_request() &&
+         age < std::min(100 * count_payload_bytes(request) * kTransferTimePerByte,
+                        rpc::kRecoveryTimeout);
+}
+
+base::Duration compute_timeout(const ServerChannels::Request& request) {
   const base::Duration timeout =
       request.message.has_pull_request() ? rpc::kNodeTimeout : kConnectionTimeout;
-  return (timeout + payload_bytes * kTransferTimePerByte) *
+  return (timeout + count_payload_bytes(request) * kTransferTimePerByte) *
          (1 << std::min(request.retry_count, kMaxTimeoutDoublingCount));
 }
 
@@ -272,6 +284,8 @@ void ServerChannels::transmit_request(Request& request) {
         map_.servers(static_cast<int>(request.server_id)).address(), net::PeerRole::kServer);
     channel.connect_time = clock_.now();
     server_ids_[channel.connection] = request.server_id;
+    // A server closes a connection whose first frame takes long.
+    if (may_be_in_transit(request, rpc::kNodeTimeout)) send_probe(request.server_id);
   }
   for (const base::Buffer& part : request.payload_parts) {
     sent_bytes_ += part.size();
@@ -336,8 +350,16 @@ void ServerChannels::expire_request(RequestId request_id) {
   const base::TimePoint now = clock_.now();
   const Request& request = entry->second.request;
   // On a congested link, TCP's backoff interrupts a transfer for seconds.
-  const bool is_transferring =
-      has_transferred(channel, std::max(compute_timeout(request), kConnectionTimeout));
+  const base::Duration transfer_timeout = std::max(compute_timeout(request), kConnectionTimeout);
+  bool is_transferring = has_transferred(channel, transfer_timeout);
+  const auto is_in_transit = [&](RequestId id) {
+    return may_be_in_transit(requests_.at(id).request, now - requests_.at(id).start_time);
+  };
+  if (!is_transferring && channel.connection != 0 &&
+      std::ranges::any_of(list_requests(server_id), is_in_transit)) {
+    transport_.abort_if_unacknowledged(channel.connection, transfer_timeout);
+    is_transferring = true;
+  }
   // The first retry of a pull may find a faster replica. Any other would only share the link.
   if (is_transferring && (request.retry_count > 0 || request.message.has_stage_request())) return;
   channel.failure_time = now;

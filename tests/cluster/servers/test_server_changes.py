@@ -248,9 +248,7 @@ def test_job_starts_without_servers_that_became_silent_while_it_waited(cluster):
                             "the first commit", timeout_seconds=20)
 
 
-@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/slow-push-evicts-server-and-restarts.md")
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes 30 s")
 def test_large_push_completes_over_a_slow_uplink(cluster):
     with contextlib.ExitStack() as stack:
         proxies = [stack.enter_context(cluster.start_proxied_server(name)) for name in "abc"]
