@@ -233,7 +233,11 @@ TEST_F(CoordinatorFaultsTest, ALeaderWithoutStandbysResignsIfTheJobWaitsForAServ
   cut_links(leader, cluster.coordinators);
   cluster.network.cut_link(leader.name, server.name);
   cluster.network.cut_link(server.name, leader.name);
-  EXPECT_LT(measure_recovery(), 10s);
+  // Until the server is lost, workers may pull from the other one and commit.
+  const base::TimePoint start_time = simulator.now();
+  scenario.wait_until([&] { return !leader.coordinator->is_active(); });
+  const base::Duration resignation_time = simulator.now() - start_time;
+  EXPECT_LT(base::to_seconds(resignation_time + measure_recovery()), 10);
   EXPECT_FALSE(leader.coordinator->is_active());
 }
 

@@ -32,6 +32,8 @@ class SaturatedFleetTest : public LoadedClusterTest {
     shape.zone_count = kZoneCount;
     shape.server_count = std::getenv("SPOTPS_LARGE_FLEET") != nullptr ? 24 : 12;
     shape.shard_count = 2 * shape.server_count;
+    // A lost server's small replicas are then log-only until its machine is found unreachable.
+    shape.coordinator_options.placement.restart_wait_bytes_per_second = 1;
     shape.partition_count = 4 * make_load().worker_count;
     return shape;
   }
@@ -94,6 +96,8 @@ TEST_F(SaturatedFleetTest, TheLossOfAZoneCostsAFailoverAndItsShareOfTheRate) {
   EXPECT_EQ(get_map_version(), map_version + 1);
   EXPECT_GE(measure_throughput(20s).relative_rate, 0.55);
   EXPECT_TRUE(cluster.is_redundancy_restored());
+  EXPECT_GT(cluster.log_only_replica_count, 0);
+  EXPECT_EQ(get_map_version(), map_version + 2);
   EXPECT_EQ(get_status().term(), 2);
   expect_no_running_server_lost();
 }

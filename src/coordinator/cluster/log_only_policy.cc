@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 
 #include "coordinator/cluster/server_resources.h"
 #include "protocol/shard_map.h"
@@ -57,13 +58,15 @@ pb::ShardMapChanged LogOnlyPolicy::end_waits(const pb::ShardMap& map, base::Time
                 [&](const auto& entry) { return !awaited_shards.contains(entry.first); });
   if (awaited_shards.empty()) return {};
   const std::vector<base::Duration> timeouts = list_timeouts(map);
-  // One server at a time, so that a shard has one placement.
+  // Each change makes all workers repeat their stages, so the servers of a lost zone share one.
+  pb::ShardMapChanged change;
+  std::set<protocol::ShardId> placed_shards;
   for (const auto& [server_id, shards] : awaited_shards) {
     wait_start_times_.try_emplace(server_id, now);
     const bool is_over = is_wait_over(server_id, timeouts[server_id], now);
     const bool has_returned = can_take_back(server_id, shards);
     const pb::ServerReport& report = servers_[server_id].report;
-    pb::ShardMapChanged change;
+    int placed_count = 0;
     int returned_count = 0;
     for (const protocol::ShardId index : shards) {
       const pb::ShardMap::Shard& shard = map.shards(static_cast<int>(index));
@@ -75,6 +78,9 @@ pb::ShardMapChanged LogOnlyPolicy::end_waits(const pb::ShardMap& map, base::Time
                            std::ranges::binary_search(report.recovered_shards(), index) &&
                            !would_share_machine(map, shard, *log_only);
       if (!has_returned && !is_over && has_healthy_copy(shard)) continue;
+      // A shard has one placement in a change.
+      if (!placed_shards.insert(index).second) continue;
+      ++placed_count;
       auto& placement = *change.add_placements();
       placement.set_shard(index);
       for (const auto& replica : shard.replicas())
@@ -83,14 +89,12 @@ pb::ShardMapChanged LogOnlyPolicy::end_waits(const pb::ShardMap& map, base::Time
       if (!returns) placement.add_copying_server_ids(log_only->server_id());
       returned_count += returns ? 1 : 0;
     }
-    if (change.placements().empty()) continue;
+    if (placed_count == 0) continue;
     spdlog::info("server {} takes back {} replicas, and {} are copied",
-                 map.servers(server_id).name(), returned_count,
-                 change.placements_size() - returned_count);
+                 map.servers(server_id).name(), returned_count, placed_count - returned_count);
     if (returned_count > 0) shares_.restore_whole_share(server_id);
-    return change;
   }
-  return {};
+  return change;
 }
 
 std::vector<base::Duration> LogOnlyPolicy::list_timeouts(const pb::ShardMap& map) const {
