@@ -20,6 +20,7 @@ from spotps.torch.dense_rows import FIRST_PARAMETER_KEY, Keys, Values
 from spotps.torch.dense_version_1 import load_from_model, load_from_warm_start
 from spotps.torch.dense_version_2 import load_version_2_buffers
 from spotps.torch.matrix_packing import choose_dimension, list_matrices
+from spotps.torch.preconditioner import Preconditioner
 from spotps.torch.table_module import QUANTIZED_BIT_COUNT, TableModule
 from spotps.unit import Unit
 
@@ -34,7 +35,8 @@ class Dense(TableModule):
     optimizer; a buffer keeps the value from the last commit that changed it. optimizer and options
     define the table for make_tables, as in spotps.Table.
 
-    With muon and without the option wire, the layers of a large module travel in 8 bits.
+    With muon, the gradient of a torch.nn.Linear is preconditioned with the moments of its inputs.
+    Without the option wire, the layers of a large module then travel in 8 bits.
     """
 
     _layout: DenseLayout
@@ -43,6 +45,7 @@ class Dense(TableModule):
     _optimizer = "muon"
     _options: dict[str, float | str] = {}
     _job: JobInfo | None = None
+    _preconditioner: Preconditioner | None = None
     _has_read_header = False
     _initial_buffer_rows: Values | None = None
     _has_loaded_model = False
@@ -91,6 +94,8 @@ class Dense(TableModule):
                                  "the header and buffers of a Dense module; omit the option, and "
                                  "only the layers are quantized")
             self._layout = DenseLayout(self.module, table.dimension, table.optimizer)
+            self._preconditioner = Preconditioner(
+                self.module, table.optimizer == "muon" and unit.job.quantizes_by_default)
             self._job = unit.job
             self._has_read_header = False
             self._initial_buffer_rows = None
@@ -112,19 +117,23 @@ class Dense(TableModule):
                                 for name, tensor in self._layout.get_buffers().items()}
         for parameter in self._layout.list_parameters():
             parameter.grad = None
+        if self._preconditioner is not None and not unit.is_validation:
+            self._preconditioner.start_unit()
 
     def detach_source(self) -> None:
         super().detach_source()
         self._initialize_table = None
+        if self._preconditioner is not None:
+            self._preconditioner.end_unit()
 
     def buffer_updates(self, unit: Unit) -> None:
         layout = self._layout
         changed_buffers = {name: tensor for name, tensor in layout.get_buffers().items()
                            if convert_buffer(name, tensor).tobytes() != self._pulled_buffers[name]}
         buffer_rows = layout.buffers.encode_rows(changed_buffers, np.nan)
+        assert self._preconditioner is not None
         gradients = layout.encode_parameters(
-            torch.zeros_like(parameter) if parameter.grad is None else parameter.grad.to_dense()
-            for parameter in layout.list_parameters())
+            self._preconditioner.list_gradients(layout.list_parameters()))
         has_gradient = gradients.any(axis=1)
         quantized_count = self._count_quantized_rows(unit)
         for part, bit_count in [(slice(quantized_count), QUANTIZED_BIT_COUNT),

@@ -88,6 +88,22 @@ def compute_layer_loss(network, clock):
     return (network(inputs) - inputs[:, :1]).square().sum()
 
 
+def test_default_optimizer_steps_along_the_preconditioned_gradient(tmp_path):
+    torch.manual_seed(0)
+    layer = torch.nn.Linear(3, 8, bias=False)
+    inputs = 1 + torch.randn(6, 3)
+    network = spotps_torch.Dense("dense", copy.deepcopy(layer))
+    job = spotps.Job(spotps_torch.make_tables(network), 1, 1)
+    model = train_network(network, job, tmp_path / "out",
+                          lambda module, _: module(inputs).sin().sum())
+    layer(inputs).sin().sum().backward()
+    moments = inputs.T @ inputs
+    gradient = layer.weight.grad @ (moments / moments.diag().mean() + 0.1 * torch.eye(3)).inverse()
+    step = 3 / 250**0.5 * (8 / 3)**0.5 * orthogonalize_matrix(gradient) + 5 / 250 * layer.weight
+    torch.testing.assert_close(load_module(model, copy.deepcopy(layer)).weight, layer.weight - step,
+                               atol=1e-4, rtol=0)
+
+
 def test_default_optimizer_follows_the_documented_rule(tmp_path):
     torch.manual_seed(0)
     reference = make_layers()
