@@ -28,6 +28,32 @@ std::function<void(FleetOptions&)> add_fast_store(
   };
 }
 
+// `dcn` on machines of 4 cores, in units of 1,465 rows. The time of a pull is part of the
+// computation.
+std::function<void(FleetOptions&)> use_deep_model(protocol::Clock clock_count,
+                                                  double taper_fraction) {
+  return [=](FleetOptions& options) {
+    constexpr uint32_t kSplitCount = 2400;
+    constexpr uint32_t kSplitUnitCount = 850;
+    constexpr double kUnitBytes = 59 * 1465;
+    options.clock_count = clock_count;
+    options.partition_count = kSplitCount * kSplitUnitCount / clock_count;
+    options.get_unit_time = [](protocol::UnitId) { return 9ms; };
+    options.get_server_time = nullptr;
+    options.prepare_time = 500us;
+    options.store_units_per_second = 4e9 / kUnitBytes;
+    options.connection_units_per_second = 100e6 / kUnitBytes;
+    pb::SchedulingSpec& scheduling = options.scheduling;
+    scheduling.mutable_split_unit_counts()->Clear();
+    scheduling.mutable_split_unit_counts()->Resize(kSplitCount, kSplitUnitCount);
+    scheduling.set_max_run_length(11);
+    scheduling.set_max_pipeline_depth(1);
+    scheduling.set_max_units_in_flight(4096);
+    scheduling.set_min_units_in_flight(1024);
+    scheduling.set_taper_fraction(taper_fraction);
+  };
+}
+
 std::vector<Variant> list_variants() {
   const auto keep_defaults = [](FleetOptions&) {};
   const auto disable_moves = [](FleetOptions& options) { options.scheduler.enable_moves = false; };
@@ -70,7 +96,12 @@ std::vector<Variant> list_variants() {
     use_measured_fleet(options);
     options.first_packet_delay = 300ms;
   };
+  const auto vary_deep_speeds = [](FleetSimulation& fleet) { vary_speeds(fleet, 200); };
   return {
+      {"dcn, 25 clocks, taper", 200, 1, use_deep_model(25, 1), vary_deep_speeds},
+      {"dcn, 25 clocks", 200, 1, use_deep_model(25, 0), vary_deep_speeds},
+      {"dcn, 16 clocks", 200, 1, use_deep_model(16, 0), vary_deep_speeds},
+      {"dcn, 12 clocks", 200, 1, use_deep_model(12, 0), vary_deep_speeds},
       {"measured fleet, 25 x 8", 25, 8, use_measured_fleet, add_measured_faults(25)},
       {"measured fleet, 200 x 1", 200, 1, use_measured_fleet, add_measured_faults(200)},
       {"measured fleet, 800 x 1", 800, 1, delay_first_packets, add_measured_faults(800)},

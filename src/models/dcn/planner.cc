@@ -215,8 +215,8 @@ Schedule plan_schedule(double row_count, double mean_feature_count,
   constexpr double kMinUnitRowCount = 1024;
   constexpr double kMaxUnitFeatureCount = 1 << 18;
   constexpr double kMaxUnitsPerRound = 4096;
-  // The default staleness bound then lets a lost worker's units wait for a sixth of the job.
-  constexpr double kClockCount = 25;
+  // The default staleness bound then lets a lost worker's units wait for a quarter of the job.
+  constexpr double kClockCount = 16;
   constexpr double kMaxPartitionCount = 1 << 18;
 
   Schedule schedule{};
@@ -236,9 +236,9 @@ Schedule plan_schedule(double row_count, double mean_feature_count,
 }
 
 void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) {
-  // The ramp and the taper take a few rounds, because the embeddings' gradients are centered.
-  constexpr double kRampAndTaperFraction = 1;
-  // The ramp starts, and the taper ends, at the limit divided by this.
+  // The ramp takes a few rounds, because the embeddings' gradients are centered.
+  constexpr double kRampFraction = 1;
+  // The ramp starts at the limit divided by this.
   constexpr uint64_t kMaxRampRatio = 4;
   // Longer runs lengthen every round, and leave the ramp to one worker. See journal/deep-fleet.md.
   constexpr double kMaxRunRowCount = 17000;
@@ -249,8 +249,9 @@ void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) 
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
   scheduling.set_max_units_in_flight(spec.window_unit_count());
   scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);
-  scheduling.set_ramp_fraction(kRampAndTaperFraction);
-  scheduling.set_taper_fraction(kRampAndTaperFraction);
+  scheduling.set_ramp_fraction(kRampFraction);
+  // The learning rates decay, so the last updates are small. See journal/deep-night.md.
+  scheduling.set_taper_fraction(0);
   const double max_run_length =
       std::clamp<double>(kMaxRunRowCount / schedule.unit_row_count, 1, spec.window_unit_count());
   scheduling.set_max_run_length(has_runs ? static_cast<uint32_t>(max_run_length) : 0);
