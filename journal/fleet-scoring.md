@@ -14,7 +14,7 @@ hundreds of GB fits no worker. The output must have each row once, although work
 | How is a line written once? | Each unit writes a file with a fixed name, and a repetition overwrites it | No: runs have no fixed bounds, and a paused worker of a cancelled job could later overwrite the next job's file. |
 | | Each attempt writes its own file before it commits | Chosen. The log names one attempt for each unit. |
 | What is published? | The parts and a manifest | No: a bucket cannot rename, so a reader of `*` would see partial output and the files of lost attempts. |
-| | One file, concatenated by the command | Chosen. It is atomic in both stores, and `cmp` compares it with a local `predict`. The copy is serial, and starts only after the last commit. |
+| | One file, concatenated by the command | Chosen. It is atomic in both stores, and `cmp` compares it with a local `predict`. The copy starts only after the last commit. |
 
 A part's name has its first unit as well as its attempt, because a log that was recovered from one disk can issue an attempt ID again.
 The command also compares the number of lines with the log's row counts.
@@ -39,6 +39,9 @@ The fleet is 3 servers and 4 workers of 2 threads, with `--input-memory-mib 128`
 The rows of 1,000 are the cost of the load. Beyond it a row costs a worker 0.9 us with `lr` and 26 us with `dcn`. The command's peak is 0.07 GB.
 On one machine the fleet is slower, since it replicates and syncs the model first. `dcn` differs in the last digits because a matrix product's
 rounding depends on its number of rows. Nothing was measured on separate machines.
+
+The first version uploaded the file one part after another, which a bucket limits to the rate of one connection. With 16 concurrent requests, 407 MB
+took 2.8 to 3.2 s instead of 11.5 to 11.9 (three alternating runs; the tests' Python store, which emulated 50 MB/s for each upload and was then the limit).
 
 A scoring of 3.2M rows of Parquet in MinIO, to 135 MB in the same bucket, equalled the local one byte for byte after 41 kills and pauses of its 4 workers
 (compute time was emulated), the loss of a server's disk, a failover and a restart of MinIO.

@@ -21,6 +21,10 @@ class FileWriter {
  public:
   virtual ~FileWriter() = default;
 
+  // Lets a remote file be sent in this many concurrent requests instead of 1. Each further one adds
+  // half of kMaxWriterBufferBytes.
+  virtual void set_request_count(size_t /*request_count*/) {}
+
   virtual Status append_bytes(std::string_view bytes) = 0;
 
   // Overwrites the first bytes that were appended with header, and makes the contents durable.

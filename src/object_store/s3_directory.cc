@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <deque>
+#include <future>
 #include <mutex>
 #include <pugixml.hpp>
 #include <sstream>
@@ -99,10 +101,13 @@ class S3Writer final : public FileWriter {
       : directory_(directory), name_(name), object_(directory.locate_file(name), retry) {}
 
   ~S3Writer() override {
+    uploads_.clear();  // Waits for the requests.
     if (upload_id_.empty() || object_.get_stop_token().stop_requested()) return;
     const S3Object object(object_.get_url(), {std::chrono::seconds(0), object_.get_stop_token()});
     static_cast<void>(object.send_request({.method = "DELETE"}, "?uploadId=" + upload_id_));
   }
+
+  void set_request_count(size_t request_count) override { request_count_ = request_count; }
 
   Status append_bytes(std::string_view bytes) override {
     size_ += bytes.size();
@@ -119,7 +124,8 @@ class S3Writer final : public FileWriter {
       return object_.send_request({.method = "PUT", .body = first_part_.get_bytes()}).status();
     }
     RETURN_IF_ERROR(upload_last_part());
-    RETURN_IF_ERROR(upload_part(0, first_part_.get_bytes()));
+    ASSIGN_OR_RETURN(part_tags_[0], upload_part(0, first_part_.get_bytes()));
+    while (!uploads_.empty()) RETURN_IF_ERROR(finish_oldest_upload());
     const Status status = complete_upload();
     // If the response to the first try was lost, the upload no longer exists, but the object does.
     if (status.code() != ErrorCode::kNotFound || !directory_.check_file_size(name_, size_).ok()) {
@@ -130,6 +136,11 @@ class S3Writer final : public FileWriter {
   }
 
  private:
+  struct PartUpload {
+    PartBuffer buffer;
+    std::future<Result<std::string>> tag;  // Its destructor ends the use of buffer.
+  };
+
   Status start_upload() {
     ASSIGN_OR_RETURN(const HttpResponse response,
                      object_.send_request({.method = "POST", .expects_xml = true}, "?uploads="));
@@ -143,18 +154,30 @@ class S3Writer final : public FileWriter {
 
   Status upload_last_part() {
     if (upload_id_.empty()) RETURN_IF_ERROR(start_upload());
-    part_tags_.emplace_back();
-    RETURN_IF_ERROR(upload_part(part_tags_.size() - 1, last_part_.get_bytes()));
+    auto tag = std::async(request_count_ > 1 ? std::launch::async : std::launch::deferred,
+                          &S3Writer::upload_part, this, part_tags_.size() + uploads_.size(),
+                          last_part_.get_bytes());
+    uploads_.push_back({std::exchange(last_part_, {}), std::move(tag)});
+    return uploads_.size() < request_count_ ? Status() : finish_oldest_upload();
+  }
+
+  // Requires an empty last_part_, which gets the upload's memory.
+  Status finish_oldest_upload() {
+    PartUpload upload = std::move(uploads_.front());
+    uploads_.pop_front();
+    ASSIGN_OR_RETURN(std::string tag, upload.tag.get());
+    part_tags_.push_back(std::move(tag));
+    last_part_ = std::move(upload.buffer);
     last_part_.clear();
     return {};
   }
 
-  Status upload_part(size_t index, std::string_view bytes) {
+  // Returns the part's ETag.
+  Result<std::string> upload_part(size_t index, std::string_view bytes) const {
     const std::string query = fmt::format("?partNumber={}&uploadId={}", index + 1, upload_id_);
     ASSIGN_OR_RETURN(const HttpResponse response,
                      object_.send_request({.method = "PUT", .body = bytes}, query));
-    part_tags_[index] = response.get_header("etag");
-    return {};
+    return std::string(response.get_header("etag"));
   }
 
   Status complete_upload() const {
@@ -184,6 +207,8 @@ class S3Writer final : public FileWriter {
   PartBuffer last_part_;
   std::string upload_id_;  // Percent-encoded; empty unless a multipart upload is in progress.
   std::vector<std::string> part_tags_ = {""};
+  size_t request_count_ = 1;
+  std::deque<PartUpload> uploads_;  // Of the parts that follow those of part_tags_.
 };
 
 // Returns whether the store refuses to replace the object.

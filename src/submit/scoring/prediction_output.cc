@@ -76,6 +76,7 @@ Status PredictionOutput::publish_parts(const pb::JobSpec& spec,
   // An upload appears at once. A local file does when it is renamed.
   ASSIGN_OR_RETURN(const auto writer,
                    (is_local() ? part_directory_ : directory_)->create_file(kPredictionsName));
+  writer->set_request_count(base::kIoThreadCount);
   uint64_t byte_count = 0;
   uint64_t written_line_count = 0;
   const auto read_part = [&](uint64_t index, int) -> Result<base::Completion> {

@@ -4,6 +4,7 @@ import gzip
 import os
 import random
 import signal
+import time
 
 import numpy as np
 import pytest
@@ -128,7 +129,9 @@ def test_bucket_has_no_predictions_until_the_upload_completes(cluster, directory
                                                               monkeypatch):
     with StorageServer() as storage:
         use_storage(storage, monkeypatch, tmp_path)
-        storage.put_object("/bucket/rows.csv", (directory / "rows.csv").read_bytes())
+        # With these IDs, the upload has four parts.
+        storage.put_object("/bucket/rows.csv", (directory / "rows.csv").read_bytes().replace(
+            b",r", b"," + b"r" * 1400))
         arguments = make_arguments(directory, data="s3://bucket/rows.csv")
         barrier = RequestBarrier(lambda request: request.path.endswith("/_predictions.json")
                                  and request.command == "PUT")
@@ -139,6 +142,8 @@ def test_bucket_has_no_predictions_until_the_upload_completes(cluster, directory
         command.kill()
         assert "/bucket/out/predictions.tsv" not in storage.objects
         barrier.release_requests()
+        storage.select_request_fault = lambda request: (
+            time.sleep(0.5) if "partNumber=2&" in request.path else None)  # It ends last.
         start_prediction(cluster, arguments, "s3://bucket/out").wait_for_success()
         assert sorted(storage.objects) == ["/bucket/out/_predictions.json",
                                            "/bucket/out/predictions.tsv", "/bucket/rows.csv"]
