@@ -195,11 +195,13 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
 // The noise of few bits adds to that of sampling the rows, which limits only a small job. See
 // journal/dithered-wire.md.
 void plan_wire_format(double row_count, pb::TableSpec& table) {
-  constexpr double kMinLargeRowCount = 1e8;
+  constexpr double kMinLargeRowCount = 5e8;
   const bool is_large = row_count >= kMinLargeRowCount;
   table.set_dithered_wire(true);
-  table.set_pull_bit_count(is_large ? 5 : 8);
-  table.set_push_bit_count(is_large ? 2 : 4);
+  // The look-ahead amplifies the noise of dense pulls, and Muon that of dense pushes.
+  const bool is_dense = table.optimizer() == pb::OPTIMIZER_MUON;
+  table.set_pull_bit_count(!is_large ? 8 : is_dense ? 6 : 5);
+  table.set_push_bit_count(!is_large ? 4 : is_dense ? 3 : 2);
 }
 
 Schedule plan_schedule(double row_count, double mean_feature_count,
