@@ -82,6 +82,23 @@ inline void use_measured_fleet(FleetOptions& options) {
   draw_splits(/*sigma=*/0, options);
 }
 
+// Fits options to dcn, whose worker computes one run at a time on four cores, at 39 us of CPU time
+// for each row. Requires a thread_count of 1. The limits are those of the planner.
+inline void use_deep_model(FleetOptions& options) {
+  using std::chrono::nanoseconds;
+  constexpr int kUnitRowCount = 4096;
+  options.get_unit_time = [](protocol::UnitId) { return nanoseconds(39'000 / 4 * kUnitRowCount); };
+  options.uses_cpu = false;  // The reader shares the cores.
+  options.get_server_time = nullptr;
+  options.server_delay = std::chrono::milliseconds(30);
+  pb::SchedulingSpec& scheduling = options.scheduling;
+  scheduling.set_max_run_length(4);
+  scheduling.set_max_units_in_flight(options.partition_count * options.clock_count / 1000);
+  scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / 32);
+  scheduling.set_ramp_fraction(1.0 / 32);
+  scheduling.set_taper_fraction(0.25);
+}
+
 // Multiplies the speeds of the first worker_count workers by factors between 0.6 and 1.3.
 inline void vary_speeds(FleetSimulation& fleet, size_t worker_count) {
   for (size_t index = 0; index < worker_count; ++index) {
