@@ -7,8 +7,6 @@ namespace {
 
 // Bounds a report's size. Each grant causes another report, which lists the next ready runs.
 constexpr int kMaxReportedRunCount = 64;
-// A report with this many words of seek hints leaves the others to the next one.
-constexpr size_t kMaxReportedHintWordCount = 8192;
 
 void append_range(protocol::UnitRange units, google::protobuf::RepeatedField<int64_t>& bounds) {
   bounds.Add(units.begin);
@@ -27,20 +25,7 @@ void HeldInput::stop() {
   callbacks_ = {};
 }
 
-void HeldInput::reset_sequence() {
-  sequence_ = 0;
-  for (auto& [index, hint] : seek_hints_) hint.is_reported = false;
-  for (auto& [split_end, hint] : standby_hints_) hint.is_reported = false;
-}
-
-void HeldInput::update_standby_hint(const pb::HeldUnits::SeekHint& hint) {
-  standby_hints_.erase(hint.standby_split_end());
-  if (!hint.words().empty()) standby_hints_[hint.standby_split_end()] = {hint};
-  callbacks_.on_standby_hint(hint.unit_index(), {hint.words().begin(), hint.words().end()});
-}
-
 bool HeldInput::handle_update(const pb::WorkerUpdate& update, base::TimePoint now) {
-  for (const auto& hint : update.standby_hints()) update_standby_hint(hint);
   if (update.input_sequence() <= sequence_) return false;
   sequence_ = update.input_sequence();
   for (const auto& range : update.revoked_ranges()) release_units({range.begin(), range.end()});
@@ -58,9 +43,6 @@ bool HeldInput::handle_update(const pb::WorkerUpdate& update, base::TimePoint no
 // Omits the units that are held already.
 void HeldInput::add_assignment(const Assignment& assignment, base::TimePoint now) {
   if (!callbacks_.on_assigned) return;
-  if (!assignment.seek_hint.empty()) {
-    seek_hints_.try_emplace(assignment.units.begin, HeldHint{assignment.seek_hint, true});
-  }
   protocol::RangeMap<HeldRead> new_units;
   new_units.insert(assignment.units, {++assignment_count_, now});
   for (const auto& [end, entry] : unprepared_units_) new_units.erase(entry.units);
@@ -91,43 +73,9 @@ std::vector<protocol::UnitRange> HeldInput::list_unprepared_ranges(uint64_t assi
 }
 
 void HeldInput::add_seek_hint(protocol::UnitIndex index, const std::vector<uint64_t>& hint) {
-  seek_hints_[index] = {hint};
-}
-
-bool HeldInput::holds_any_unit(protocol::UnitRange units) const {
-  return runs_.overlaps(units) || unprepared_units_.overlaps(units);
-}
-
-void HeldInput::add_seek_hints(pb::HeldUnits& input) {
-  size_t word_count = 0;
-  for (auto& [split_end, standby] : standby_hints_) {
-    if (callbacks_.is_faster_standby(split_end - 1)) input.add_faster_split_ends(split_end);
-    if (word_count >= kMaxReportedHintWordCount || std::exchange(standby.is_reported, true))
-      continue;
-    *input.add_seek_hints() = standby.hint;
-    word_count += standby.hint.words_size();
-  }
-  for (auto entry = seek_hints_.begin();
-       entry != seek_hints_.end() && word_count < kMaxReportedHintWordCount;) {
-    auto& [index, hint] = *entry;
-    // Units are trained in about their order, so an earlier hint serves until then.
-    const auto* previous_run = runs_.find(index - 1);
-    const bool follows_waiting_unit = previous_run != nullptr
-                                          ? previous_run->value.attempt_id == 0
-                                          : unprepared_units_.find(index - 1) != nullptr;
-    if (!hint.is_reported && !(follows_waiting_unit && holds_any_unit({index, index + 1}))) {
-      pb::HeldUnits::SeekHint& reported = *input.add_seek_hints();
-      reported.set_unit_index(index);
-      reported.mutable_words()->Assign(hint.words.begin(), hint.words.end());
-      reported.set_standby_need(callbacks_.get_standby_need(index, hint.words));
-      word_count += hint.words.size();
-      hint.is_reported = true;
-    }
-    const auto next = std::next(entry);
-    if (!holds_any_unit({index, next == seek_hints_.end() ? protocol::kAllUnits.end : next->first}))
-      seek_hints_.erase(entry);
-    entry = next;
-  }
+  pb::HeldUnits::SeekHint& entry = *seek_hints_.Add();
+  entry.set_unit_index(index);
+  entry.mutable_words()->Assign(hint.begin(), hint.end());
 }
 
 bool HeldInput::fail_read(protocol::UnitIndex index) {
@@ -166,7 +114,7 @@ void HeldInput::fill_report(pb::WorkerReport& report, base::TimePoint now) {
   pb::HeldUnits& input = *report.mutable_input();
   input.set_sequence(sequence_);
   input.set_read_depth(callbacks_.read_depth);
-  add_seek_hints(input);
+  *input.mutable_seek_hints() = std::exchange(seek_hints_, {});
   for (const auto& [end, run] : runs_) {
     merge_range(run.units, *input.mutable_prepared_bounds());
     // The first run of a range may repeat an aborted attempt, and is then granted before older
@@ -186,8 +134,8 @@ void HeldInput::add_reads(pb::HeldUnits& input, base::TimePoint now) {
       callbacks_.get_progress ? callbacks_.get_progress() : InputProgress{progress_counter_ + 1};
   for (const auto& [end, entry] : unprepared_units_) {
     HeldRead& read = unprepared_units_.at(entry.units.begin);
-    const bool has_advanced = std::exchange(read.has_new_run, false) && !progress.is_store_slow;
-    if (has_advanced || progress.is_waiting_for_memory) read.waiting_since = now;
+    if (std::exchange(read.has_new_run, false) || progress.is_waiting_for_memory)
+      read.waiting_since = now;
     pb::HeldUnits::UnpreparedRange& range = *input.add_unprepared_ranges();
     range.set_begin(entry.units.begin);
     range.set_end(end);

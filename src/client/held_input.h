@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -27,8 +26,6 @@ struct InputProgress {
   uint64_t counter = 0;  // Changes while reading advances.
   bool is_waiting_for_memory = false;
   std::vector<protocol::UnitRange> fetched_ranges;  // Their remote bytes have arrived.
-  // Runs are shortened because the store is slow, so they do not show that a read is on time.
-  bool is_store_slow = false;
 };
 
 // A worker's reader. The callbacks run on the session's executor, and must neither block nor call
@@ -41,13 +38,6 @@ struct InputCallbacks {
   // The range may cover any parts of any assignments.
   std::function<void(protocol::UnitRange)> on_revoked;
   std::function<InputProgress()> get_progress;
-  // These two take a seek hint and the unit that it serves. An empty one ends a standby's role.
-  std::function<pb::HeldUnits::StandbyNeed(protocol::UnitIndex, const std::vector<uint64_t>&)>
-      get_standby_need = [](auto&&...) { return pb::HeldUnits::STANDBY_NONE; };
-  std::function<void(protocol::UnitIndex, const std::vector<uint64_t>&)> on_standby_hint =
-      [](auto&&...) {};
-  // See HeldUnits.faster_split_ends. Takes a unit of the split.
-  std::function<bool(protocol::UnitIndex)> is_faster_standby = [](auto) { return false; };
 };
 
 struct HeldRead {
@@ -71,16 +61,15 @@ class HeldInput {
   void stop();
 
   // Call when a new session with a coordinator starts.
-  void reset_sequence();
+  void reset_sequence() { sequence_ = 0; }
 
-  // Applies standby hints, revoked ranges and assignments. Returns whether a report is due.
+  // Applies the revoked ranges and the assignments. Returns whether a report is due.
   bool handle_update(const pb::WorkerUpdate& update, base::TimePoint now);
 
   // Releases the units instead, unless all of them are assigned and unprepared.
   void add_ready_run(protocol::UnitRange units, PreparedRun prepared);
 
-  // hint serves a read from index on. It is reported once in each session, but not while index is
-  // held and the unit before it waits for its attempt here.
+  // Adds hint, which serves a read from index on, to the next report.
   void add_seek_hint(protocol::UnitIndex index, const std::vector<uint64_t>& hint);
 
   // Releases the unprepared units of the assignment of index. Returns false if index is not one.
@@ -97,19 +86,6 @@ class HeldInput {
   void fill_report(pb::WorkerReport& report, base::TimePoint now);
 
  private:
-  struct HeldHint {
-    std::vector<uint64_t> words;
-    bool is_reported = false;
-  };
-
-  struct StandbyHint {
-    pb::HeldUnits::SeekHint hint;
-    bool is_reported = true;
-  };
-
-  void update_standby_hint(const pb::HeldUnits::SeekHint& hint);
-  bool holds_any_unit(protocol::UnitRange units) const;
-  void add_seek_hints(pb::HeldUnits& input);
   void add_assignment(const Assignment& assignment, base::TimePoint now);
   std::vector<protocol::UnitRange> list_unprepared_ranges(uint64_t assignment_id) const;
   void add_reads(pb::HeldUnits& input, base::TimePoint now);
@@ -119,8 +95,7 @@ class HeldInput {
   protocol::RangeMap<HeldRead> unprepared_units_;
   uint64_t assignment_count_ = 0;
   protocol::RangeMap<HeldRun> runs_;
-  std::map<protocol::UnitIndex, HeldHint> seek_hints_;
-  std::map<protocol::UnitIndex, StandbyHint> standby_hints_;  // By the end of the split.
+  google::protobuf::RepeatedPtrField<pb::HeldUnits::SeekHint> seek_hints_;
   uint64_t progress_counter_ = 0;
   base::TimePoint progress_time_;
 };

@@ -1,18 +1,12 @@
 #pragma once
 
-#include <chrono>
 #include <memory>
 #include <span>
 #include <string>
 
 #include "data/input_files.h"
-#include "data/seek_points.pb.h"
 
 namespace spotps::data {
-
-// A zstd frame is slow to resume in beyond either limit. A read ahead can hide the download's time.
-inline constexpr std::chrono::seconds kMaxFrameTime(2);
-inline constexpr uint64_t kMaxStoredFrameSize = 256 << 20;
 
 // Sequential access to a file's contents, decompressed if it is gzip or zstd.
 class ByteStream {
@@ -21,29 +15,12 @@ class ByteStream {
   static Result<std::unique_ptr<ByteStream>> open(const pb::InputFile& file,
                                                   object_store::ByteSource& source);
 
-  // Returns false if state comes from a process with an incompatible gzip library.
-  static bool can_resume(const pb::ByteStreamState& state);
-  // As open, at the position of a save_state for the same file. Requires can_resume(state).
-  // If earlier is set, it must precede state, and the new stream continues its decompression.
-  static Result<std::unique_ptr<ByteStream>> resume(const pb::InputFile& file,
-                                                    object_store::ByteSource& source,
-                                                    const pb::ByteStreamState& state,
-                                                    std::unique_ptr<ByteStream> earlier = nullptr);
-
   ~ByteStream();
 
-  pb::ByteStreamState save_state() const;
-
-  // Returns whether the stream is in the zstd frame of state, and not beyond state.
-  bool precedes(const pb::ByteStreamState& state) const;
-
   bool is_compressed() const { return decompressor_ != nullptr; }
-  bool is_zstd() const;
 
   // Returns the number of stored bytes that have been consumed.
   uint64_t get_stored_offset() const { return next_offset_ - input_.size(); }
-
-  std::chrono::steady_clock::duration get_frame_time() const { return frame_time_; }
 
   // Appends byte_count bytes to output, or fewer at the end of the stream, and returns how many.
   // Returns kDataLoss if the compressed data is corrupt or truncated.
@@ -63,8 +40,6 @@ class ByteStream {
   std::string input_buffer_;
   std::string_view input_;  // The unconsumed part of input_buffer_.
   uint64_t next_offset_ = 0;
-  // The time that the current frame has taken to read and to decompress.
-  std::chrono::steady_clock::duration frame_time_{0};
 };
 
 }  // namespace spotps::data

@@ -27,20 +27,16 @@ class StreamConverter {
         writer_(writer),
         bad_row_budget_(options.max_bad_row_count) {}
 
-  Status convert_rows(int thread_count) {
-    ASSIGN_OR_RETURN(source_, open_input_file(file_));
-    source_->prefetch_ranges({{0, file_.byte_count()}});
-    ASSIGN_OR_RETURN(stream_, ChunkStream::open(file_, *source_, header_.data_offset, delimiter_));
+  Status convert_rows(object_store::ByteSource& source, int thread_count) {
+    source.prefetch_ranges({{0, file_.byte_count()}});
+    ASSIGN_OR_RETURN(stream_, ChunkStream::open(file_, source, header_.data_offset, delimiter_));
     const Status status = base::run_ordered_tasks(
         std::numeric_limits<uint64_t>::max(), thread_count,
         [&](uint64_t chunk_index, int) { return convert_chunk(chunk_index); });
-    return status.code() == kEndOfStream ? Status() : status;
+    return is_complete_ ? Status() : status;
   }
 
  private:
-  // The number of chunks is unknown, so the task after the last one stops the run with this code.
-  static constexpr ErrorCode kEndOfStream = ErrorCode::kAborted;
-
   Result<TextChunk> read_chunk(uint64_t chunk_index) {
     std::unique_lock lock(mutex_);
     chunk_read_.wait(lock, [&] { return read_count_ == chunk_index; });
@@ -62,7 +58,13 @@ class StreamConverter {
 
   Result<base::Completion> convert_chunk(uint64_t chunk_index) {
     ASSIGN_OR_RETURN(TextChunk chunk, read_chunk(chunk_index));
-    if (chunk.get_text().empty()) return Status(kEndOfStream, {});
+    if (chunk.get_text().empty()) {
+      // The number of chunks is unknown, so the task after the last one stops the others.
+      return base::Completion([this] {
+        is_complete_ = true;
+        return Status(ErrorCode::kAborted, "the stream has ended");
+      });
+    }
     BlockEncoder encoder(/*keeps_bad_rows=*/true);
     uint64_t budget = options_.max_bad_row_count;
     RETURN_IF_ERROR(decode_chunk(chunk, budget, [&](const ExampleBatch& batch) {
@@ -86,10 +88,10 @@ class StreamConverter {
   RowDelimiter delimiter_;
   BinaryWriter& writer_;
   uint64_t bad_row_budget_;
+  bool is_complete_ = false;  // All rows are written.
 
   std::mutex mutex_;
   std::condition_variable chunk_read_;
-  std::unique_ptr<object_store::ByteSource> source_;
   std::unique_ptr<ChunkStream> stream_;
   uint64_t read_count_ = 0;
   bool is_stream_ended_ = false;
@@ -140,6 +142,25 @@ Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string&
   return counts;
 }
 
+int count_conversion_threads(size_t file_count) {
+  // Decompression is sequential within a file, and keeps about this many parsing threads busy.
+  constexpr size_t kMaxThreadsPerFile = 8;
+  return static_cast<int>(
+      std::clamp<size_t>(base::get_cpu_count() / file_count, 2, kMaxThreadsPerFile));
+}
+
+Status convert_text_stream(const pb::InputFile& file, object_store::ByteSource& source,
+                           const TextHeader& header, const InputOptions& options, int thread_count,
+                           const std::string& location, const object_store::RetryPolicy& retry) {
+  ASSIGN_OR_RETURN(
+      BinaryWriter writer,
+      BinaryWriter::create(location, make_stored_schema(options.schema, options.label_type),
+                           object_store::redact_location(file.location()), retry));
+  RETURN_IF_ERROR(
+      StreamConverter(file, header, options, writer).convert_rows(source, thread_count));
+  return writer.finish();
+}
+
 Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const TextHeader& header,
                                                 const InputOptions& options,
                                                 const std::string& scratch_directory,
@@ -155,12 +176,8 @@ Result<pb::InputFile> convert_unsplittable_file(const pb::InputFile& file, const
   if (!std::filesystem::exists(path, error)) {
     spdlog::info("converting {} to a splittable file",
                  object_store::redact_location(file.location()));
-    ASSIGN_OR_RETURN(
-        BinaryWriter writer,
-        BinaryWriter::create(path, make_stored_schema(options.schema, options.label_type),
-                             object_store::redact_location(file.location())));
-    RETURN_IF_ERROR(StreamConverter(file, header, options, writer).convert_rows(thread_count));
-    RETURN_IF_ERROR(writer.finish());
+    ASSIGN_OR_RETURN(const auto source, open_input_file(file));
+    RETURN_IF_ERROR(convert_text_stream(file, *source, header, options, thread_count, path));
   }
   ASSIGN_OR_RETURN(std::vector<pb::InputFile> files, list_input_files(path));
   if (files.size() != 1) return make_error(ErrorCode::kNotFound, "{} is not a file", path);

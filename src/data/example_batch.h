@@ -44,15 +44,8 @@ struct ExampleBatch {
   float get_weight(size_t row_index) const { return weights.empty() ? 1 : weights[row_index]; }
 };
 
-class SeekIndex;
-class StandbyDecoder;
-
 struct ReaderOptions {
   bool includes_fields = false;
-  // If set, readers of compressed or multiline text use and extend it. It must outlive them.
-  SeekIndex* seek_index = nullptr;
-  // If set, it may have decoded up to a point of seek_index. It must outlive the readers.
-  StandbyDecoder* standby_decoder = nullptr;
 };
 
 // An error stops the read and is returned unchanged.

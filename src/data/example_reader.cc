@@ -140,8 +140,8 @@ class MultiFileReader final : public ExampleReader {
   Result<std::unique_ptr<FileReader>> open_reader(int file_index, Source source,
                                                   std::span<const PositionRange> ranges) const {
     RETURN_IF_ERROR(source.status());
-    ASSIGN_OR_RETURN(auto reader,
-                     open_file_reader(manifest_, file_index, *std::move(source), options_));
+    ASSIGN_OR_RETURN(auto reader, open_file_reader(manifest_, file_index, *std::move(source),
+                                                   options_, buffer_.get()));
     reader->set_seek_hint(seek_hint_);
     if (!ranges.empty()) RETURN_IF_ERROR(reader->prefetch_ranges(ranges));
     return reader;

@@ -449,12 +449,10 @@ Status convert_candidates(std::vector<Candidate>& candidates, const InputOptions
   for (Candidate& candidate : candidates) {
     if (candidate.needs_conversion()) pending.push_back(&candidate);
   }
-  // Decompression is sequential within a file, and keeps about this many parsing threads busy.
-  constexpr int kMaxThreadsPerFile = 8;
   const int cpu_count = base::get_cpu_count();
   return base::run_parallel_tasks(pending.size(), cpu_count, [&](uint64_t index) -> Status {
     SplittableFile& result = pending[index]->result;
-    const int thread_count = std::clamp<int>(cpu_count / pending.size(), 2, kMaxThreadsPerFile);
+    const int thread_count = count_conversion_threads(pending.size());
     ASSIGN_OR_RETURN(result.file,
                      convert_unsplittable_file(result.file, pending[index]->header, options,
                                                scratch_directory, thread_count));

@@ -85,20 +85,31 @@ void prefetch_file_header(const pb::InputFile& file, object_store::ByteSource& s
   source.prefetch_ranges(std::move(ranges));
 }
 
-Result<std::unique_ptr<FileReader>> open_file_reader(
-    const pb::Manifest& manifest, int file_index, std::unique_ptr<object_store::ByteSource> source,
-    ReaderOptions options) {
+Result<std::optional<OpenFile>> inspect_manifest_file(
+    const pb::Manifest& manifest, int file_index,
+    std::unique_ptr<object_store::ByteSource> source) {
   const pb::InputFile& entry = manifest.files(file_index);
   OpenFile file = {.manifest = manifest,
                    .entry = entry,
                    .layout = manifest.layouts(entry.layout_index()),
                    .position_count = get_file_range(manifest, file_index).get_length(),
-                   .source = std::move(source),
-                   .options = options};
+                   .source = std::move(source)};
   if (entry.is_uninspected()) {
     ASSIGN_OR_RETURN(const bool may_have_rows, inspect_file(file));
-    if (!may_have_rows) return std::make_unique<EmptyFileReader>();
+    if (!may_have_rows) return std::optional<OpenFile>();
   }
+  return std::optional(std::move(file));
+}
+
+Result<std::unique_ptr<FileReader>> open_file_reader(
+    const pb::Manifest& manifest, int file_index, std::unique_ptr<object_store::ByteSource> source,
+    ReaderOptions options, object_store::ReadBuffer* buffer) {
+  ASSIGN_OR_RETURN(std::optional<OpenFile> inspected,
+                   inspect_manifest_file(manifest, file_index, std::move(source)));
+  if (!inspected) return std::make_unique<EmptyFileReader>();
+  OpenFile& file = *inspected;
+  file.options = options;
+  file.buffer = buffer;
   if (file.entry.format() == pb::FORMAT_PARQUET) return open_parquet_reader(std::move(file));
   if (file.entry.format() == pb::FORMAT_BINARY) return open_binary_reader(std::move(file));
   if (file.entry.is_compressed()) return make_compressed_reader(std::move(file));

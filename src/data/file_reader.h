@@ -2,13 +2,15 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "data/example_batch.h"
 #include "data/manifest.pb.h"
 #include "data/position_range.h"
 #include "data/seek_hint.h"
-#include "object_store/byte_source.h"
+#include "data/text/text_header.h"
+#include "object_store/read_buffer.h"
 
 namespace spotps::data {
 
@@ -19,7 +21,14 @@ struct OpenFile {
   pb::TextLayout layout;
   uint64_t position_count;  // Positive.
   std::unique_ptr<object_store::ByteSource> source;
-  ReaderOptions options;
+  ReaderOptions options = {};
+  object_store::ReadBuffer* buffer = nullptr;  // Of source. Null for the shared one.
+
+  TextHeader get_text_header() const {
+    return {.has_multiline_rows = entry.has_multiline_rows(),
+            .layout = layout,
+            .data_offset = entry.data_offset()};
+  }
 
   std::string get_redacted_location() const {
     return object_store::redact_location(entry.location());
@@ -63,10 +72,14 @@ void prefetch_file_header(const pb::InputFile& file, object_store::ByteSource& s
 // Returns whether those are the whole file.
 bool is_fetched_with_header(const pb::InputFile& file);
 
-// Opens a file that has positions. If the planner has not inspected it, reads its header and checks
-// it against the schema. manifest must outlive the reader.
+// Takes a file that has positions. If the planner has not inspected it, reads its header and checks
+// it against the schema. Returns nullopt if it has no rows. manifest must outlive the result.
+Result<std::optional<OpenFile>> inspect_manifest_file(
+    const pb::Manifest& manifest, int file_index, std::unique_ptr<object_store::ByteSource> source);
+
+// Returns the reader of what inspect_manifest_file returns. buffer is that of source.
 Result<std::unique_ptr<FileReader>> open_file_reader(
     const pb::Manifest& manifest, int file_index, std::unique_ptr<object_store::ByteSource> source,
-    ReaderOptions options);
+    ReaderOptions options, object_store::ReadBuffer* buffer = nullptr);
 
 }  // namespace spotps::data

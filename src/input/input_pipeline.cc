@@ -18,7 +18,6 @@
 #include "base/free_memory.h"
 #include "data/input_segments.h"
 #include "input/memory_reservation.h"
-#include "input/standby_reads.h"
 #include "object_store/http_client.h"
 #include "object_store/read_buffer.h"
 
@@ -31,23 +30,12 @@ constexpr uint64_t kBuilderEntrySize = 24;
 constexpr uint64_t kPreparedEntrySize = 8;
 constexpr uint64_t kShuffledEntrySize = 10;
 constexpr uint64_t kMaxBufferCapacity = 512 << 20;  // Two row groups of the largest common size.
-constexpr uint64_t kMaxStandbyBufferCapacity = 32 << 20;
 // The rows that a scan takes along for other streams, which hardly delay its own.
 constexpr uint64_t kMaxCompanionSize = 4 << 20;
 constexpr uint64_t kMaxCompanionDistance = 8192;  // In units. Bounds a source's index.
 // The assignments of one message from the coordinator arrive within this time.
 constexpr std::chrono::milliseconds kCompanionDelay(20);
 constexpr size_t kMaxRetainedBufferCount = 2;
-// Only a ready run shows the coordinator that a read advances, and gives a standby its seek point.
-// So a run of a large remote zstd file has at most this many stored bytes. A limit on its time
-// would differ between workers, whose runs would then invalidate each other.
-constexpr double kShortRunSize = 2 << 20;
-// The same size applies to all remote compressed text once one run has waited this long for the
-// store. By then the coordinator has tried another reader, in case only this one's link is slow.
-constexpr std::chrono::milliseconds kMaxRunWaitTime(6000);
-// It applies until no run has waited for kMaxShortRunWaitTime within kSlowStoreTimeout.
-constexpr std::chrono::milliseconds kMaxShortRunWaitTime(500);
-constexpr std::chrono::seconds kSlowStoreTimeout(10);
 
 // The coordinator retries a split, and needs the error within seconds to name the cause.
 constexpr std::chrono::seconds kRetryTimeout(3);
@@ -94,11 +82,6 @@ struct InputTraits {
     return input.get_mean_entry_count() * units.get_length();
   }
 
-  uint64_t get_short_run_length() const {
-    return static_cast<uint64_t>(std::clamp<double>(
-        kShortRunSize / stored_entry_size / input.get_mean_entry_count(), 1, UINT32_MAX));
-  }
-
   bool has_parallel_scans() const { return input.is_shuffled() && !has_free_seeks; }
 
   // Returns whether a scan for the units decodes about all of their split, as for any other units.
@@ -140,12 +123,10 @@ struct Stream {
   UnitRange units;  // Those that no task has taken.
   uint64_t run_length;
   MemoryReservation memory;  // Of source.
-  data::SeekHint seek_hint;
+  const data::SeekHint seek_hint;
   std::shared_ptr<SplitBuffer> buffer = nullptr;
-  std::shared_ptr<data::StandbyDecoder> standby_decoder = nullptr;  // Must outlive source.
   std::optional<UnitSource> source = std::nullopt;
-  bool has_read_rows = false;  // Its last task has succeeded.
-  bool is_busy = false;        // A task opens source, or reads the units that end at units.begin.
+  bool is_busy = false;  // A task opens source, or reads the units that end at units.begin.
 };
 
 struct PooledBuilder {
@@ -198,27 +179,6 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     start_tasks();
   }
 
-  pb::HeldUnits::StandbyNeed get_standby_need(uint64_t unit, const data::SeekHint& hint) const {
-    const UnitInput* input = find_input(unit);
-    if (input == nullptr) return pb::HeldUnits::STANDBY_NONE;
-    if (input->is_shuffled()) return pb::HeldUnits::STANDBY_COPY;
-    const data::SeekIndex::Point point = find_resume_point(*input, unit, hint);
-    if (!point) return pb::HeldUnits::STANDBY_NONE;
-    return point->stream().is_slow_to_resume() ? pb::HeldUnits::STANDBY_DECODER
-                                               : pb::HeldUnits::STANDBY_COPY;
-  }
-
-  bool is_faster_standby(uint64_t unit) {
-    const UnitInput* input = find_input(unit);
-    return input != nullptr && standby_reads_.is_faster_than_reader(*input, unit);
-  }
-
-  void follow_hint(uint64_t unit, const data::SeekHint& hint) {
-    if (const UnitInput* input = find_input(unit)) standby_reads_.follow_hint(*input, unit, hint);
-    const std::lock_guard lock(mutex_);
-    start_tasks();
-  }
-
   void remove_units(UnitRange units) {
     const std::lock_guard lock(mutex_);
     std::erase_if(urgent_ranges_, std::bind_front(ranges_overlap, units));
@@ -249,7 +209,6 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   void shut_down() {
     remove_units({0, UINT64_MAX});
-    standby_reads_.shut_down();
     threads_.shut_down();
     const std::lock_guard lock(mutex_);
     tasks_.clear();
@@ -261,8 +220,6 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   uint64_t get_progress_count() const {
     return progress_count_ + object_store::get_transfer_event_count();
   }
-
-  bool is_store_slow() const { return std::chrono::steady_clock::now() < store_slow_until_.load(); }
 
   bool is_waiting_for_memory() {
     const std::lock_guard lock(mutex_);
@@ -281,24 +238,6 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   }
 
  private:
-  const UnitInput* find_input(uint64_t unit) const {
-    const auto input = std::ranges::find_if(options_.inputs, [unit](const UnitInput& candidate) {
-      return ranges_overlap(candidate.get_units(), {unit, unit + 1});
-    });
-    return input == options_.inputs.end() ? nullptr : &*input;
-  }
-
-  void check_store_wait(const UnitSource& source) {
-    if (source.has_large_zstd_file()) return;  // Its runs are always short.
-    if (source.get_wait_time() > (is_store_slow() ? kMaxShortRunWaitTime : kMaxRunWaitTime))
-      store_slow_until_ = std::chrono::steady_clock::now() + kSlowStoreTimeout;
-  }
-
-  bool has_short_runs(const Stream& stream) const {
-    return stream.traits.is_remote && stream.traits.is_sequential && stream.source &&
-           (stream.source->has_large_zstd_file() || is_store_slow());
-  }
-
   // The functions up to open_source require mutex_.
 
   void add_streams(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint) {
@@ -391,37 +330,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
            });
   }
 
-  // A standby's decoder serves one source, so the streams of its split use that in turn.
-  static bool inherits_source(const Stream& stream, const Stream& previous) {
-    return previous.standby_decoder && !stream.source && !stream.is_busy &&
-           &stream.traits == &previous.traits && stream.units.get_length() > 0 &&
-           stream.units.begin >= previous.units.end &&
-           stream.traits.input.find_split(stream.units.begin).begin < previous.units.end;
-  }
-
-  void pass_finished_sources() {
-    for (const std::shared_ptr<Stream>& previous : streams_) {
-      if (previous->is_busy || previous->units.get_length() > 0 || !previous->has_read_rows)
-        continue;
-      const auto next = std::ranges::find_if(
-          streams_, [&](const auto& stream) { return inherits_source(*stream, *previous); });
-      if (next == streams_.end()) continue;
-      Stream& stream = **next;
-      stream.standby_decoder = previous->standby_decoder;
-      stream.buffer = previous->buffer;
-      stream.source = std::exchange(previous->source, std::nullopt);
-      stream.memory.set_size(stream.traits.estimate_source_size(stream.units));
-    }
-  }
-
-  bool waits_for_source(const Stream& stream) const {
-    return !stream.source && std::ranges::any_of(streams_, [&](const auto& previous) {
-      return inherits_source(stream, *previous);
-    });
-  }
-
   void start_tasks() {
-    pass_finished_sources();
     // Freeing a stream can take long, and the caller may be the network thread.
     for (std::shared_ptr<Stream>& stream : streams_) {
       if (stream->is_busy || stream->units.get_length() > 0) continue;
@@ -441,8 +350,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
     start_urgent_streams();
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
-      if (stream->is_busy || find_urgent_range(stream->units.begin) || waits_for_source(*stream))
-        continue;
+      if (stream->is_busy || find_urgent_range(stream->units.begin)) continue;
       if (try_join_scan(stream)) continue;
       // An opening can take seconds, so one of later units does not delay this stream.
       const size_t task_count = std::ranges::count_if(tasks_, [&](const Task& task) {
@@ -461,8 +369,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   void start_urgent_streams() {
     if (urgent_ranges_.empty()) return;
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
-      if (stream->is_busy || !find_urgent_range(stream->units.begin) || waits_for_source(*stream))
-        continue;
+      if (stream->is_busy || !find_urgent_range(stream->units.begin)) continue;
       const auto is_urgent_run = [this](const Task& task) {
         return task.stream && !task.is_opening() && find_urgent_range(task.units.begin);
       };
@@ -491,10 +398,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   UnitRange get_next_run(const Stream& stream) const {
     const uint64_t begin = stream.units.begin;
-    auto max_length =
+    const auto max_length =
         static_cast<uint64_t>(entry_limit_ / stream.traits.input.get_mean_entry_count());
-    if (has_short_runs(stream))
-      max_length = std::min(max_length, stream.traits.get_short_run_length());
     return {begin, begin + std::min({stream.units.get_length(), stream.run_length,
                                      std::max<uint64_t>(max_length, 1),
                                      options_.partition_count - begin % options_.partition_count})};
@@ -568,11 +473,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     if (units.end < stream->units.end) divide_stream(*stream, units.end);
     stream->memory.set_size(traits.estimate_source_size(units));
     if (needs_buffer) stream->buffer = make_buffer(traits, split, units);
-    // An ordinary part of the split leaves the decoder at the oldest part.
-    if (find_urgent_range(units.begin))
-      stream->standby_decoder = standby_reads_.find_decoder(traits.input, units.begin);
     const data::RangeScanOptions options = {
-        .reader = {.standby_decoder = stream->standby_decoder.get()},
         .buffer = stream->buffer ? stream->buffer->buffer : nullptr,
         .thread_count = static_cast<int>(scan_thread_count)};
     Task& opening =
@@ -669,7 +570,6 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
                                                  task.seek_hint, std::move(further_ranges));
     const Status status = source.status();
     if (status.ok()) {
-      report_seek_points(stream, *source, units.begin);
       lock.lock();
       stream.source = *std::move(source);
       if (stream.traits.input.is_shuffled()) stream.buffer.reset();
@@ -711,26 +611,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     options_.on_ready(units, std::move(examples));
   }
 
-  // The points also serve this worker's other reads of the split from first_unit on.
-  void report_seek_points(Stream& stream, UnitSource& source, uint64_t first_unit) {
-    data::SeekHint hint = source.take_seek_points();
-    if (hint.empty()) return;
-    {
-      const std::lock_guard lock(mutex_);
-      const data::SeekHint previous_hint = std::exchange(stream.seek_hint, hint);
-      for (const std::shared_ptr<Stream>& other : streams_) {
-        if (&other->traits == &stream.traits && other->units.get_length() > 0 &&
-            other->units.begin >= first_unit && other->seek_hint == previous_hint &&
-            other->traits.input.find_split(other->units.begin).begin <= first_unit) {
-          other->seek_hint = hint;
-        }
-      }
-    }
-    options_.on_seek_hint(first_unit, std::move(hint));
-  }
-
   void report_seek_hint(Stream& stream, uint64_t end_unit) {
-    report_seek_points(stream, *stream.source, end_unit);
     if (const std::lock_guard lock(mutex_); end_unit < stream.units.end) return;
     data::SeekHint hint = stream.source->get_seek_hint();
     if (!hint.empty()) options_.on_seek_hint(end_unit, std::move(hint));
@@ -754,22 +635,13 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       builder.append_batch(batch);
       return check_progress(task);
     };
-    const uint64_t short_run_length = stream.traits.get_short_run_length();
     // The next unit is expected to be like the previous one.
     for (; end_unit < task.units.end && entry_count + unit_entry_count <= entry_limit_ * 9 / 8;
          ++end_unit) {
-      // A long run ends where another reader's short runs would.
-      const uint64_t unit_count = end_unit - task.units.begin;
-      if (unit_count > 0 && unit_count % short_run_length == 0 && is_store_slow() &&
-          has_short_runs(stream)) {
-        break;
-      }
       unit_entry_count = 0;
       RETURN_IF_ERROR(stream.source->read_unit(end_unit, append_batch));
       entry_count += unit_entry_count;
-      check_store_wait(*stream.source);
     }
-    stream.source->reset_wait_time();
     return entry_count;
   }
 
@@ -789,8 +661,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       companion->memory.set_size(
           stream.source ? stream.traits.estimate_source_size(companion->units) : 0);
     }
-    stream.has_read_rows = !task.is_cancelled && has_succeeded;
-    if (stream.has_read_rows) {
+    if (!task.is_cancelled && has_succeeded) {
       stream.units.begin = task.units.end = end_unit;
     } else if (!task.is_cancelled) {
       stream.units.end = stream.units.begin;
@@ -824,9 +695,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   std::atomic<uint64_t> used_size_ = 0;
   // Of one run. It drops after a run with too many keys, and then recovers.
   std::atomic<uint64_t> entry_limit_;
-  std::atomic<std::chrono::steady_clock::time_point> store_slow_until_{};
   std::atomic<uint64_t> progress_count_ = 0;
-  StandbyReads standby_reads_{used_size_, std::min(budget_ / 4, kMaxStandbyBufferCapacity)};
 
   std::mutex mutex_;
   std::vector<std::shared_ptr<Stream>> streams_;
@@ -857,22 +726,9 @@ void InputPipeline::remove_units(UnitRange units) {
 
 void InputPipeline::prioritize_units(UnitRange units) { state_->prioritize_units(units); }
 
-pb::HeldUnits::StandbyNeed InputPipeline::get_standby_need(uint64_t unit,
-                                                           const data::SeekHint& hint) const {
-  return state_->get_standby_need(unit, hint);
-}
-
-bool InputPipeline::is_faster_standby(uint64_t unit) { return state_->is_faster_standby(unit); }
-
-void InputPipeline::follow_hint(uint64_t unit, const data::SeekHint& hint) {
-  state_->follow_hint(unit, hint);
-}
-
 uint64_t InputPipeline::get_progress_count() const { return state_->get_progress_count(); }
 
 bool InputPipeline::is_waiting_for_memory() const { return state_->is_waiting_for_memory(); }
-
-bool InputPipeline::is_store_slow() const { return state_->is_store_slow(); }
 
 std::vector<UnitRange> InputPipeline::list_fetched_ranges() const {
   return state_->list_fetched_ranges();

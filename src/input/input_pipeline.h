@@ -6,7 +6,6 @@
 
 #include "input/run_builder.h"
 #include "input/unit_source.h"
-#include "protocol/messages.pb.h"
 
 namespace spotps::input {
 
@@ -21,7 +20,7 @@ struct PipelineOptions {
   // last reference is dropped. A failure abandons the later units of the same split.
   std::function<void(UnitRange units, std::shared_ptr<void> examples)> on_ready;
   std::function<void(uint64_t unit, const Status& error)> on_failure;
-  // hint serves a read from unit on. Precedes on_ready for the run that ends or starts at unit.
+  // hint serves a read from unit on. Precedes on_ready for the run that ends at unit.
   std::function<void(uint64_t unit, data::SeekHint hint)> on_seek_hint = [](auto&&...) {};
   std::function<void(bool is_active)> on_activity = [](bool) {};
 };
@@ -42,19 +41,10 @@ class InputPipeline {
   // before their add_split.
   void prioritize_units(UnitRange units);
 
-  // Returns what a second worker must do with a hint for unit, to take over its split in time.
-  pb::HeldUnits::StandbyNeed get_standby_need(uint64_t unit, const data::SeekHint& hint) const;
-  // Does that as the second worker. An empty hint ends it for the split of unit.
-  void follow_hint(uint64_t unit, const data::SeekHint& hint);
-  // As StandbyReads::is_faster_than_reader.
-  bool is_faster_standby(uint64_t unit);
-
   // Returns a number that grows while rows are decoded, or requests receive bytes or responses.
   uint64_t get_progress_count() const;
   // Whether units wait only until prepared runs are dropped.
   bool is_waiting_for_memory() const;
-  // Whether runs of compressed text are shortened, because they wait for the store.
-  bool is_store_slow() const;
   // Returns the units of remote input that wait only for their decoding.
   std::vector<UnitRange> list_fetched_ranges() const;
 

@@ -35,9 +35,7 @@ Result<UnitSource> UnitSource::open(const UnitInput& input, UnitRange units,
   for (const UnitRange range : unit_ranges)
     units = {std::min(units.begin, range.begin), std::max(units.end, range.end)};
   UnitSource source(input, units);
-  source.seek_index_ = std::make_unique<data::SeekIndex>(seek_hint, !input.is_shuffled());
   options.reader.includes_fields = input.get_reader_options().includes_fields;
-  options.reader.seek_index = source.seek_index_.get();
   if (!input.is_shuffled()) {
     source.reader_ =
         data::make_example_reader(input.get_manifest(), options.reader, options.buffer);

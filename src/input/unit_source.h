@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "data/range_scan.h"
-#include "data/seek_index.h"
 #include "input/packed_batches.h"
 #include "input/unit_layout.h"
 
@@ -65,22 +64,6 @@ class UnitSource {
     return reader_ ? reader_->get_seek_hint(end_position_) : data::SeekHint();
   }
 
-  // Returns a hint with the seek points that the source has used since the previous call. It serves
-  // all units of a shuffled source, and otherwise those after the last that was read.
-  data::SeekHint take_seek_points() {
-    return seek_index_ ? seek_index_->take_hint() : data::SeekHint();
-  }
-
-  bool has_large_zstd_file() const { return seek_index_ && seek_index_->has_large_zstd_file(); }
-
-  // As those of data::SeekIndex.
-  std::chrono::nanoseconds get_wait_time() const {
-    return seek_index_ ? seek_index_->get_wait_time() : std::chrono::nanoseconds(0);
-  }
-  void reset_wait_time() {
-    if (seek_index_) seek_index_->reset_wait_time();
-  }
-
   // Returns a source with which another thread can read other units. Requires shuffled input.
   UnitSource share_rows() const;
 
@@ -90,7 +73,6 @@ class UnitSource {
   const UnitInput* input_;
   UnitRange units_;
   uint64_t end_position_ = 0;  // Of the last range that reader_ has read.
-  std::unique_ptr<data::SeekIndex> seek_index_;
   // One of these two is set.
   std::unique_ptr<data::ExampleReader> reader_;
   std::shared_ptr<std::vector<PackedBatches>> batches_by_unit_;

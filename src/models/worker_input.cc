@@ -59,11 +59,7 @@ class WorkerInput {
              },
          .on_revoked =
              [this](protocol::UnitRange units) { pipeline_.remove_units(convert_range(units)); },
-         .get_progress = [this] { return get_progress(); },
-         .get_standby_need = std::bind_front(&input::InputPipeline::get_standby_need, &pipeline_),
-         .on_standby_hint = std::bind_front(&input::InputPipeline::follow_hint, &pipeline_),
-         .is_faster_standby =
-             std::bind_front(&input::InputPipeline::is_faster_standby, &pipeline_)});
+         .get_progress = [this] { return get_progress(); }});
   }
 
   WorkerInput(const WorkerInput&) = delete;
@@ -77,7 +73,6 @@ class WorkerInput {
     for (const input::UnitRange units : pipeline_.list_fetched_ranges()) {
       progress.fetched_ranges.push_back(convert_range(units));
     }
-    progress.is_store_slow = pipeline_.is_store_slow();
     return progress;
   }
 

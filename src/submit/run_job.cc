@@ -18,6 +18,7 @@
 #include "protocol/spec_version.h"
 #include "submit/evaluation/validation_copy.h"
 #include "submit/job_errors.h"
+#include "submit/planning/input_copies.h"
 #include "submit/publication/job_output.h"
 #include "submit/publication/job_results.h"
 #include "submit/publication/mount_watchdog.h"
@@ -226,8 +227,12 @@ class JobRunner {
   }
 
   // Writes the files in --output that spec then refers to.
-  Status write_job_files(pb::JobSpec& spec) {
+  Status write_job_files(pb::JobSpec& spec, bool is_sealed) {
     ASSIGN_OR_RETURN(workload_, models::parse_workload(spec.workload()));
+    if (!is_sealed) {
+      ASSIGN_OR_RETURN(const bool has_new_copies, add_input_copies(options_, workload_));
+      if (has_new_copies) spec.set_workload(workload_.SerializeAsString());
+    }
     RETURN_IF_ERROR(pin_validation_rows(options_, workload_, spec));
     std::error_code ignored_error;
     const std::string output =
@@ -244,7 +249,7 @@ class JobRunner {
     if (protocol::needs_conversion(spec)) {
       ASSIGN_OR_RETURN(spec, upgrade_spec(options_, spec, {}, /*is_sealed=*/false));
     }
-    RETURN_IF_ERROR(write_job_files(spec));
+    RETURN_IF_ERROR(write_job_files(spec, /*is_sealed=*/false));
     pb::Message request;
     *request.mutable_submit_request()->mutable_spec() = spec;
     ASSIGN_OR_RETURN(
@@ -284,7 +289,7 @@ class JobRunner {
       ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(options_, spec, client_, job));
     }
     *spec.mutable_submission() = submission;
-    RETURN_IF_ERROR(write_job_files(spec));
+    RETURN_IF_ERROR(write_job_files(spec, job.phase() == pb::PHASE_SEALED));
     pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);
     pb::JobSpec& revision = *resume.mutable_spec() = spec;
     // A spec that needs conversion may pause the job at any moment.

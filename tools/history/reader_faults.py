@@ -45,7 +45,7 @@ class ReaderFaults:
         self._is_fault_due = False
 
     def apply_due_fault(self) -> None:
-        """Targets the worker that reads next, since a standby reads nothing."""
+        """Targets the worker that reads next, since an idle one reads nothing."""
         self._is_fault_due = not self._get_active_fault()
 
     def handle_request(self, request: Any) -> str | None:

@@ -18,8 +18,8 @@ bool needs_owner(const RetryState& retry, base::TimePoint now) {
 
 Granter::Granter(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
                  LeaseTable& leases, SchedulerCounters& counters, const RunLengths& lengths,
-                 WorkerQueues& queues, WorkerChoice& choice, StandbyReaders& standbys,
-                 ReadAssigner& assigner, AttemptTracker& attempts)
+                 WorkerQueues& queues, WorkerChoice& choice, ReadAssigner& assigner,
+                 AttemptTracker& attempts)
     : context_(context),
       progress_(progress),
       fleet_(fleet),
@@ -28,7 +28,6 @@ Granter::Granter(SchedulerContext& context, const JobProgress& progress, WorkerF
       lengths_(lengths),
       queues_(queues),
       choice_(choice),
-      standbys_(standbys),
       assigner_(assigner),
       attempts_(attempts),
       server_limit_(kMinWaitingRunCount, kMaxServerLatencyRatio, kToleratedLatency) {}
@@ -173,10 +172,7 @@ void Granter::grant_prepared_backup(UnitRange units) {
     run.retry.merge({.avoided_worker_ids = {reader->id}, .move_count = run.retry.move_count + 1});
     run.backup_reader_id = kNoWorker;
   }
-  WorkerState* const standby = standbys_.find_standby_decoder(units, run.retry);
-  if (WorkerState* reader = standby != nullptr
-                                ? standby
-                                : choice_.find_backup_worker(queues_.get_read_queue(), units)) {
+  if (WorkerState* reader = choice_.find_backup_worker(queues_.get_read_queue(), units)) {
     run.backup_reader_id = reader->id;
     reader->backup_index = units.begin;
     assigner_.assign_backup(*reader, units);

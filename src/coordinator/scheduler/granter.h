@@ -8,7 +8,6 @@
 #include "coordinator/scheduler/run_lengths.h"
 #include "coordinator/scheduler/scheduler_context.h"
 #include "coordinator/scheduler/scheduler_counters.h"
-#include "coordinator/scheduler/standby_readers.h"
 #include "coordinator/scheduler/worker_choice.h"
 #include "coordinator/scheduler/worker_fleet.h"
 #include "coordinator/scheduler/worker_queues.h"
@@ -20,8 +19,8 @@ class Granter {
  public:
   Granter(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
           LeaseTable& leases, SchedulerCounters& counters, const RunLengths& lengths,
-          WorkerQueues& queues, WorkerChoice& choice, StandbyReaders& standbys,
-          ReadAssigner& assigner, AttemptTracker& attempts);
+          WorkerQueues& queues, WorkerChoice& choice, ReadAssigner& assigner,
+          AttemptTracker& attempts);
 
   // Makes the grants that the events so far allow.
   void grant_runs();
@@ -56,7 +55,6 @@ class Granter {
   const RunLengths& lengths_;
   WorkerQueues& queues_;
   WorkerChoice& choice_;
-  StandbyReaders& standbys_;
   ReadAssigner& assigner_;
   AttemptTracker& attempts_;
   ConcurrencyLimit server_limit_;

@@ -19,11 +19,8 @@ void HeldUnitsTracker::update_held_units(WorkerState& worker, const pb::WorkerRe
     }
   }
   const pb::HeldUnits& input = report.input();
-  standbys_.get_seek_hints().add_hints(input,
+  assigner_.get_seek_hints().add_hints(input,
                                        {progress_.get_oldest_index(), progress_.get_end_index()});
-  standbys_.adopt_standby_hints(worker, input);
-  worker.faster_split_ends.assign(input.faster_split_ends().begin(),
-                                  input.faster_split_ends().end());
   if (input.sequence() != worker.input_sequence) {
     // The report predates the last update, or that was lost.
     if (!worker.input_sent_at ||

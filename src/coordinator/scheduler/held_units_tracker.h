@@ -5,7 +5,6 @@
 #include "coordinator/scheduler/read_assigner.h"
 #include "coordinator/scheduler/read_tracker.h"
 #include "coordinator/scheduler/scheduler_context.h"
-#include "coordinator/scheduler/standby_readers.h"
 #include "coordinator/scheduler/worker_fleet.h"
 #include "coordinator/scheduler/worker_queues.h"
 
@@ -16,14 +15,13 @@ class HeldUnitsTracker {
  public:
   HeldUnitsTracker(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
                    LeaseTable& leases, WorkerQueues& queues, ReadTracker& reads,
-                   StandbyReaders& standbys, ReadAssigner& assigner)
+                   ReadAssigner& assigner)
       : context_(context),
         progress_(progress),
         fleet_(fleet),
         leases_(leases),
         queues_(queues),
         reads_(reads),
-        standbys_(standbys),
         assigner_(assigner) {}
 
   // The report is the truth about what the worker holds. Assignments follow it in both directions,
@@ -40,7 +38,6 @@ class HeldUnitsTracker {
   LeaseTable& leases_;
   WorkerQueues& queues_;
   ReadTracker& reads_;
-  StandbyReaders& standbys_;
   ReadAssigner& assigner_;
 };
 

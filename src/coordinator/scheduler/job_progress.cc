@@ -137,11 +137,4 @@ std::optional<UnitIndex> JobProgress::find_split_end(UnitIndex index) const {
   return end == split_ends_.end() ? std::nullopt : std::optional(*end);
 }
 
-UnitIndex JobProgress::find_oldest_split_unit(UnitIndex split_end) const {
-  const size_t split_index = get_split_index(split_end - 1);
-  const UnitIndex begin = split_index == 0 ? 0 : split_ends_[split_index - 1];
-  const auto* entry = uncommitted_units_.find_next(begin);
-  return entry == nullptr ? split_end : std::min(std::max(entry->units.begin, begin), split_end);
-}
-
 }  // namespace spotps::coordinator

@@ -49,9 +49,6 @@ class JobProgress {
   // Returns nullopt if the unit is in no listed split.
   std::optional<UnitIndex> find_split_end(UnitIndex index) const;
 
-  // Returns the first uncommitted unit of the split, or split_end.
-  UnitIndex find_oldest_split_unit(UnitIndex split_end) const;
-
   const pb::SchedulingSpec& get_spec() const { return spec_; }
   const protocol::UnitNumbering& get_numbering() const { return numbering_; }
   protocol::Clock get_clock_count() const { return clock_count_; }

@@ -244,13 +244,10 @@ UnitIndex ReadAssigner::find_read_end(const WorkerState& worker, UnitRange units
   return std::min(units.end, split_end);
 }
 
-// Assigns the first split, part of a split or run of the unassigned units to next_worker, unless a
-// standby has decoded their split in advance.
-void ReadAssigner::assign_split(WorkerState& next_worker, UnitRange units) {
+// Assigns the first split, part of a split or run of the unassigned units.
+void ReadAssigner::assign_split(WorkerState& worker, UnitRange units) {
   const OpenUnits::Ranges& ranges = leases_.get_open_units().get_ranges(kNoWorker);
   const RetryState& first_retry = ranges.find(units.begin)->value;
-  WorkerState* const standby = standbys_.find_standby_decoder(units, first_retry);
-  WorkerState& worker = standby != nullptr ? *standby : next_worker;
   const bool is_retried_singly = first_retry.is_retried_singly;
   const bool is_suspect = first_retry.is_retry && context_.failure_policy.has_suspect(units);
   const std::optional<UnitIndex> split_end = progress_.find_split_end(units.begin);
@@ -276,9 +273,7 @@ void ReadAssigner::assign_split(WorkerState& next_worker, UnitRange units) {
   set_assignee(worker, units, run_length);
   reads_.record_assignment();
   const RetryState& retry = leases_.get_open_units().get_ranges(worker.id).find(units.begin)->value;
-  // A standby gives its decoder only to urgent units.
-  const UnitIndex min_urgent_end = units.begin + (standby != nullptr ? 1 : 0);
-  send_assignment(worker, units, run_length, std::max(retry.aborted_end, min_urgent_end));
+  send_assignment(worker, units, run_length, retry.aborted_end);
 }
 
 void ReadAssigner::set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length) {
@@ -295,7 +290,7 @@ void ReadAssigner::send_assignment(WorkerState& worker, UnitRange units, int64_t
   assignment.set_end(units.end);
   assignment.set_run_length(run_length);
   assignment.set_urgent_unit_count(std::clamp(urgent_end, units.begin, units.end) - units.begin);
-  standbys_.get_seek_hints().attach_nearest_hint(context_.effects.updates[worker.id]);
+  seek_hints_.attach_nearest_hint(context_.effects.updates[worker.id]);
   // A worker that gets its own units back continues to read them.
   if (!worker.unprepared_units.covers(units) || worker.find_read(units) == nullptr) {
     reads_.add_read(worker, {.units = units,

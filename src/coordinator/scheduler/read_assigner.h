@@ -7,7 +7,7 @@
 #include "coordinator/scheduler/run_lengths.h"
 #include "coordinator/scheduler/scheduler_context.h"
 #include "coordinator/scheduler/scheduler_counters.h"
-#include "coordinator/scheduler/standby_readers.h"
+#include "coordinator/scheduler/seek_hints.h"
 #include "coordinator/scheduler/worker_choice.h"
 #include "coordinator/scheduler/worker_fleet.h"
 #include "coordinator/scheduler/worker_queues.h"
@@ -20,7 +20,7 @@ class ReadAssigner {
   ReadAssigner(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
                LeaseTable& leases, SchedulerCounters& counters, Failover& failover,
                const RunLengths& lengths, WorkerQueues& queues, WorkerChoice& choice,
-               ReadTracker& reads, StandbyReaders& standbys)
+               ReadTracker& reads)
       : context_(context),
         progress_(progress),
         fleet_(fleet),
@@ -30,8 +30,7 @@ class ReadAssigner {
         lengths_(lengths),
         queues_(queues),
         choice_(choice),
-        reads_(reads),
-        standbys_(standbys) {}
+        reads_(reads) {}
 
   void assign_units(Constraint grant_constraint);
 
@@ -47,6 +46,8 @@ class ReadAssigner {
 
   bool has_unlogged_assignments() const { return has_unlogged_assignments_; }
 
+  SeekHints& get_seek_hints() { return seek_hints_; }
+
  private:
   bool may_read_ahead(UnitIndex index, Constraint grant_constraint) const;
   bool is_urgent(UnitRange units) const;
@@ -58,7 +59,7 @@ class ReadAssigner {
                                                 std::optional<UnitRange> units);
   std::optional<UnitRange> choose_split(const WorkerState& worker, UnitRange units) const;
   UnitIndex find_read_end(const WorkerState& worker, UnitRange units, const RetryState& retry);
-  void assign_split(WorkerState& next_worker, UnitRange units);
+  void assign_split(WorkerState& worker, UnitRange units);
   void set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length);
   void send_assignment(WorkerState& worker, UnitRange units, int64_t run_length,
                        UnitIndex urgent_end);
@@ -74,7 +75,7 @@ class ReadAssigner {
   WorkerQueues& queues_;
   WorkerChoice& choice_;
   ReadTracker& reads_;
-  StandbyReaders& standbys_;
+  SeekHints seek_hints_;
   bool has_overdue_units_ = false;  // As of the last tick.
   bool has_unlogged_assignments_ = false;
 };

@@ -16,15 +16,14 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
       queues_(context_, progress_, fleet_, leases_),
       choice_(context_, progress_, fleet_, leases_, queues_),
       reads_(context_, progress_),
-      standbys_(context_, progress_, fleet_, leases_),
       assigner_(context_, progress_, fleet_, leases_, counters_, failover_, lengths_, queues_,
-                choice_, reads_, standbys_),
-      held_units_(context_, progress_, fleet_, leases_, queues_, reads_, standbys_, assigner_),
+                choice_, reads_),
+      held_units_(context_, progress_, fleet_, leases_, queues_, reads_, assigner_),
       attempts_(context_, progress_, fleet_, leases_, counters_, failover_, queues_, assigner_),
       granter_(context_, progress_, fleet_, leases_, counters_, lengths_, queues_, choice_,
-               standbys_, assigner_, attempts_),
+               assigner_, attempts_),
       stragglers_(context_, progress_, fleet_, leases_, counters_, lengths_, queues_, reads_,
-                  standbys_, assigner_, attempts_, granter_),
+                  assigner_, attempts_, granter_),
       hangs_(context_, progress_, fleet_, leases_, failover_, state),
       status_(context_, progress_, fleet_, leases_, counters_, lengths_) {}
 
@@ -208,7 +207,6 @@ void Scheduler::tick(base::TimePoint now) {
     slow_check_time_ = context_.now;
     hangs_.check_for_hangs();
     granter_.reserve_interrupted_runs();
-    standbys_.update_standby_readers();
   }
 }
 

@@ -94,7 +94,6 @@ class Scheduler {
   WorkerQueues queues_;
   WorkerChoice choice_;
   ReadTracker reads_;
-  StandbyReaders standbys_;
   ReadAssigner assigner_;
   HeldUnitsTracker held_units_;
   AttemptTracker attempts_;

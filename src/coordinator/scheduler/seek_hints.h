@@ -22,24 +22,13 @@ class SeekHints {
 
   // Sets the hint of the last assignment of update. A reader ignores a hint for other bytes.
   void attach_nearest_hint(pb::WorkerUpdate& update) const {
-    int word_count = 0;
-    for (const auto& assignment : update.assignments()) word_count += assignment.seek_hint_size();
-    if (word_count > kMaxUpdateWordCount) return;
     pb::WorkerUpdate::Range& assignment = *update.mutable_assignments()->rbegin();
-    if (const auto* hint = find_nearest_hint(assignment.begin()))
-      *assignment.mutable_seek_hint() = hint->words();
-  }
-
-  // Returns the last hint at or before index, or null.
-  const pb::HeldUnits::SeekHint* find_nearest_hint(protocol::UnitIndex index) const {
-    const auto next = hints_.upper_bound(index);
-    return next == hints_.begin() ? nullptr : &std::prev(next)->second;
-  }
-
-  // Returns the first hint at or after index, or null.
-  const pb::HeldUnits::SeekHint* find_next_hint(protocol::UnitIndex index) const {
-    const auto entry = hints_.lower_bound(index);
-    return entry == hints_.end() ? nullptr : &entry->second;
+    const auto next = hints_.upper_bound(assignment.begin());
+    if (next == hints_.begin()) return;
+    int word_count = 0;
+    for (const auto& earlier : update.assignments()) word_count += earlier.seek_hint_size();
+    if (word_count <= kMaxUpdateWordCount)
+      *assignment.mutable_seek_hint() = std::prev(next)->second.words();
   }
 
  private:

@@ -197,16 +197,6 @@ void StragglerPolicy::check_assigned_units(WorkerState& worker, UnitRange units)
     return assigner_.unassign_units(worker, units, cause);
   }
   const ReadState* read = worker.find_read(units);
-  // Short runs meet their deadlines on a slow link. Only a standby shows that another is faster.
-  if (read != nullptr && move_count == 0 && units.begin == progress_.get_oldest_index() &&
-      !worker.ready_runs.overlaps(units)) {
-    const WorkerState* standby = standbys_.find_standby_decoder(
-        units, {.is_retry = true, .avoided_worker_ids = {worker.id}});
-    if (standby != nullptr && std::ranges::count(standby->faster_split_ends,
-                                                 *progress_.find_split_end(units.begin)) > 0) {
-      return assigner_.unassign_units(worker, units, cause);
-    }
-  }
   Prediction prediction;
   if (read != nullptr)
     prediction = context_.timing.predict_finish(worker, *read, move_count, context_.now);

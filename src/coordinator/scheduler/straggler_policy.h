@@ -9,7 +9,6 @@
 #include "coordinator/scheduler/run_lengths.h"
 #include "coordinator/scheduler/scheduler_context.h"
 #include "coordinator/scheduler/scheduler_counters.h"
-#include "coordinator/scheduler/standby_readers.h"
 #include "coordinator/scheduler/worker_fleet.h"
 #include "coordinator/scheduler/worker_queues.h"
 
@@ -20,8 +19,8 @@ class StragglerPolicy {
  public:
   StragglerPolicy(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
                   LeaseTable& leases, SchedulerCounters& counters, const RunLengths& lengths,
-                  WorkerQueues& queues, ReadTracker& reads, StandbyReaders& standbys,
-                  ReadAssigner& assigner, AttemptTracker& attempts, Granter& granter)
+                  WorkerQueues& queues, ReadTracker& reads, ReadAssigner& assigner,
+                  AttemptTracker& attempts, Granter& granter)
       : context_(context),
         progress_(progress),
         fleet_(fleet),
@@ -30,7 +29,6 @@ class StragglerPolicy {
         lengths_(lengths),
         queues_(queues),
         reads_(reads),
-        standbys_(standbys),
         assigner_(assigner),
         attempts_(attempts),
         granter_(granter) {}
@@ -65,7 +63,6 @@ class StragglerPolicy {
   const RunLengths& lengths_;
   WorkerQueues& queues_;
   ReadTracker& reads_;
-  StandbyReaders& standbys_;
   ReadAssigner& assigner_;
   AttemptTracker& attempts_;
   Granter& granter_;

@@ -9,7 +9,7 @@ constexpr size_t kMaxAssignmentsPerRead = 2;
 constexpr double kMinRelativeSpeed = 0.5;
 constexpr int64_t kUnpreferredLoadFactor = 4;
 // Assumed of a worker that has done nothing yet, whose memory and connections are cold.
-constexpr double kStandbySpeed = 0.7;
+constexpr double kUntriedSpeed = 0.7;
 
 }  // namespace
 
@@ -140,7 +140,7 @@ std::optional<WorkerQueue::Priority> WorkerQueues::get_read_priority(
   const double speed =
       worker.get_compute_time() > base::Duration{0}
           ? context_.timing.get_relative_speed(worker)
-          : std::min(worker.committed_unit_count > 0 ? 1 : kStandbySpeed,
+          : std::min(worker.committed_unit_count > 0 ? 1 : kUntriedSpeed,
                      1 / context_.timing.get_read_time_ratio(worker, context_.now));
   const bool is_fast = fleet_.is_preferred(worker) && speed > kMinRelativeSpeed;
   constexpr int64_t kLoadScale = 1 << 16;

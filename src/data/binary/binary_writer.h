@@ -6,6 +6,7 @@
 
 #include "data/binary/binary_format.pb.h"
 #include "data/binary/block_codec.h"
+#include "object_store/directory.h"
 #include "object_store/output_file.h"
 
 namespace spotps::data {
@@ -13,8 +14,10 @@ namespace spotps::data {
 // Writes a file of the binary format. The file appears only when finish succeeds.
 class BinaryWriter {
  public:
-  static Result<BinaryWriter> create(const std::string& path, const pb::InputSchema& schema,
-                                     const std::string& source_location);
+  // location is a path, or an s3:// URL, to which retry applies.
+  static Result<BinaryWriter> create(const std::string& location, const pb::InputSchema& schema,
+                                     const std::string& source_location,
+                                     const object_store::RetryPolicy& retry = {});
 
   Status append_blocks(std::span<const EncodedBlock> blocks);
 
@@ -24,12 +27,16 @@ class BinaryWriter {
   Status finish();
 
  private:
-  explicit BinaryWriter(std::unique_ptr<object_store::OutputFile> file) : file_(std::move(file)) {}
+  BinaryWriter() = default;
 
+  Status append_bytes(std::string_view bytes);
   Status append_record(std::string_view record, pb::BinaryIndex& index);
   Status finish_page();
 
+  // Either the first or the other two are set.
   std::unique_ptr<object_store::OutputFile> file_;
+  std::unique_ptr<object_store::Directory> bucket_directory_;
+  std::unique_ptr<object_store::FileWriter> upload_;
   pb::BinaryFooter footer_;
   pb::BinaryIndex page_;
   uint64_t offset_ = 0;

@@ -32,22 +32,10 @@ class ChunkStream {
                                                    object_store::ByteSource& source,
                                                    uint64_t data_offset, RowDelimiter delimiter);
 
-  // As open, at a result of save_point for the same file. See ByteStream::resume for earlier.
-  static Result<std::unique_ptr<ChunkStream>> resume(const pb::InputFile& file,
-                                                     object_store::ByteSource& source,
-                                                     const pb::SeekPoint& point,
-                                                     RowDelimiter delimiter,
-                                                     std::unique_ptr<ByteStream> earlier);
-
-  // Returns the start of the next chunk, without the file's hash and the row counts.
-  pb::SeekPoint save_point() const;
-
   // Returns a chunk without text at the end of the file.
   Result<TextChunk> read_chunk();
 
   uint64_t get_stored_offset() const { return stream_->get_stored_offset(); }
-  std::chrono::steady_clock::duration get_frame_time() const { return stream_->get_frame_time(); }
-  bool is_zstd() const { return stream_->is_zstd(); }
 
  private:
   ChunkStream(const pb::InputFile& file, std::unique_ptr<ByteStream> stream, RowDelimiter delimiter)

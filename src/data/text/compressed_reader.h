@@ -15,7 +15,8 @@ inline constexpr uint64_t kMaxCountedFileSize = 4 << 20;
 inline constexpr uint64_t kMaxRetainedRowBytes = 32 << 20;
 
 // Streams a text file that is compressed or has multiline rows. A range before the previous one
-// restarts the stream.
+// restarts the stream. For as long as the file's seekable copy is readable, the rows come from
+// that.
 std::unique_ptr<FileReader> make_compressed_reader(OpenFile file);
 
 }  // namespace spotps::data

@@ -46,13 +46,6 @@ std::string get_source_copy_name(const pb::JobSpec& spec, int file_index) {
   return fmt::format("validation-{}-file-{}", protocol::get_original_job_id(spec), file_index);
 }
 
-std::string get_copy_directory(const RunOptions& options) {
-  std::error_code error;
-  return options.output_url.empty()
-             ? std::filesystem::absolute(options.scratch_directory, error).string()
-             : object_store::join_location(options.output_url, kBucketDirectoryName);
-}
-
 // Synthetic rows need no file.
 std::vector<std::string> list_file_names(const pb::JobSpec& spec, const pb::ValidationCopy& copy) {
   std::vector<std::string> names;
@@ -328,6 +321,13 @@ Status pin_source_files(const RunOptions& options, pb::Workload workload, pb::Jo
 }
 
 }  // namespace
+
+std::string get_copy_directory(const RunOptions& options) {
+  std::error_code error;
+  return options.output_url.empty()
+             ? std::filesystem::absolute(options.scratch_directory, error).string()
+             : object_store::join_location(options.output_url, kBucketDirectoryName);
+}
 
 Status pin_validation_rows(const RunOptions& options, const pb::Workload& workload,
                            pb::JobSpec& spec) {

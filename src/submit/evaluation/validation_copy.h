@@ -11,6 +11,9 @@
 // a custom job is only in one of these, and its workload refers to it.
 namespace spotps::submit {
 
+// Returns the directory in --output for the copies of a job's input that workers may read.
+std::string get_copy_directory(const RunOptions& options);
+
 // Makes the copy and records it in spec, unless spec has one that still exists. Then --validation
 // is not read.
 //

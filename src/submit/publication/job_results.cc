@@ -15,6 +15,7 @@
 #include "submit/export/shard_export.h"
 #include "submit/export/shard_holders.h"
 #include "submit/job_errors.h"
+#include "submit/planning/input_copies.h"
 #include "submit/planning/prepare_job.h"
 #include "submit/publication/job_output.h"
 #include "submit/publication/mount_watchdog.h"
@@ -172,6 +173,7 @@ Status finish_job(const RunOptions& options, client::OperatorClient& client, uin
 }
 
 void remove_job_files(const pb::JobSpec& spec) {
+  static_cast<void>(remove_input_copies(spec));  // Needs the file list.
   static_cast<void>(models::remove_workload_file(spec.workload()));
   static_cast<void>(remove_validation_copy(spec));
 }

@@ -193,7 +193,6 @@ Result<pb::Workload> recover_workload(const JobCommand& command, const pb::JobSp
 
 Status recover_conversions(const std::string& scratch_directory, bool is_sealed,
                            pb::Manifest& manifest, bool converts_all) {
-  constexpr int kMaxThreadsPerFile = 8;
   std::vector<int> lost_indexes;
   for (int index = 0; index < manifest.files_size(); ++index) {
     const pb::InputFile& file = manifest.files(index);
@@ -201,7 +200,7 @@ Status recover_conversions(const std::string& scratch_directory, bool is_sealed,
   }
   if (lost_indexes.empty()) return {};
   const int cpu_count = base::get_cpu_count();
-  const int thread_count = std::clamp<int>(cpu_count / lost_indexes.size(), 2, kMaxThreadsPerFile);
+  const int thread_count = data::count_conversion_threads(lost_indexes.size());
   pb::Manifest conversions;
   std::vector<int> converted_indexes;
   const auto convert_file = [&](uint64_t task_index, int) -> Result<base::Completion> {

@@ -12,7 +12,7 @@ import time
 
 import pytest
 
-from harness import DEFAULT_TIMEOUT_SECONDS, make_command, read_trace_events, wait_until
+from harness import make_command, read_trace_events, wait_until
 from input_files import check_feature_counts
 from integer_job import make_job_arguments
 from parquet_files import write_parquet_files
@@ -59,7 +59,7 @@ with spotps.Worker() as worker:
 
 def put_long_object(storage_server, compress, repeat_count):
     """Stores one gzip member or zstd frame with repeat_count times 8 MB of text, and returns its
-    rows. A reader records a seek point every 64 MiB."""
+    rows."""
     text, rows = make_libsvm_text(2000)
     text = text.replace(b"\n", b"x" * 3800 + b"\n")
     storage_server.put_object("/bucket/clicks", compress(text * repeat_count))
@@ -91,12 +91,7 @@ def check_takeover(storage_server, train, lose_reader):
     assert time.monotonic() < available_time - 1
 
 
-def mark_expected_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@pytest.mark.parametrize("compress", [compress_with_gzip, pytest.param(
-    compress_with_zstd, marks=mark_expected_failure("a zstd frame is read from its start"))])
+@pytest.mark.parametrize("compress", [compress_with_gzip, compress_with_zstd])
 def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # noqa: F811
                                                           compress):
     rows = put_long_object(server, compress, 25)
@@ -107,40 +102,11 @@ def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # 
     check_feature_counts(train, count_keys(rows))
 
 
-def test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time(server, start_job,  # noqa: F811
-                                                                  start_spotps):
-    rows = put_long_object(server, compress_with_zstd, 40)
-    object_size = len(server.objects["/bucket/clicks"][0])
-    train = start_job("--order", "time")
-    is_reader_lost = threading.Event()
-    start_time = None
-
-    def delay_start_and_end(request):
-        nonlocal start_time
-        start_time = start_time or time.monotonic()
-        time.sleep(max(start_time + 2.5 - time.monotonic(), 0))  # Makes the frame slow.
-        if get_first_offset(request) > object_size * 0.6:
-            is_reader_lost.wait(DEFAULT_TIMEOUT_SECONDS)
-    server.select_request_fault = delay_start_and_end
-    workers = []
-    for _ in range(2):
-        workers.append(start_spotps(
-            "worker", "--coordinators", train.get_coordinators(), "--input-memory-mib", 16,
-            environment=make_environment(server.url, SPDLOG_LEVEL="debug")))
-        train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
-    # The second seek point, at 42%, is the first with 9 digits.
-    workers.remove(wait_until(lambda: next(
-        (worker for worker in workers
-         if re.search(r"standby decoding to byte \d{9}", worker.read_log())), None)))
-    check_takeover(server, train, lambda: (workers[0].kill(), is_reader_lost.set()))
-    check_feature_counts(train, count_keys(rows))
-
-
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes up to a minute")
 def test_latency_does_not_limit_the_prefetch_of_a_zstd_file(server, start_job):  # noqa: F811
     text, rows = make_libsvm_text(400_000)
     server.put_object("/bucket/clicks", compress_with_zstd(text))
-    train = start_job("--order", "time")
+    train = start_job("--order", "time", shares_output=False)
     record_request = server.select_request_fault
     server.select_request_fault = lambda request: time.sleep(1.5) or record_request(request)
     train.start_workers(1)
@@ -149,26 +115,34 @@ def test_latency_does_not_limit_the_prefetch_of_a_zstd_file(server, start_job): 
     assert max(size for _, size in server.requests) > 2 * MIB
 
 
-def limit_total_rate(storage_server, bytes_per_second):
-    """Makes all responses share bytes_per_second, in equal parts."""
-    link_lock = threading.Lock()
-    packet_size = 64 << 10
+class SharedLink:
+    """Responses share bytes_per_second, in equal parts."""
 
-    def send_packets(connection, contents):
+    def __init__(self, bytes_per_second):
+        self.byte_count = 0
+        self._bytes_per_second = bytes_per_second
+        self._lock = threading.Lock()
+
+    def limit_response(self, request):
+        request.wfile.write = functools.partial(self._send_packets, request.connection)
+
+    def _send_packets(self, connection, contents):
+        packet_size = 64 << 10
         for offset in range(0, len(contents), packet_size):
             packet = contents[offset:offset + packet_size]
-            with link_lock:
-                time.sleep(len(packet) / bytes_per_second)
+            with self._lock:
+                time.sleep(len(packet) / self._bytes_per_second)
+                self.byte_count += len(packet)
             connection.sendall(packet)
 
-    def limit_response_rate(request):
-        request.wfile.write = functools.partial(send_packets, request.connection)
-    storage_server.select_request_fault = limit_response_rate
+
+def limit_total_rate(storage_server, bytes_per_second):
+    storage_server.select_request_fault = SharedLink(bytes_per_second).limit_response
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
 @pytest.mark.parametrize("worker_options", [[], ["--input-memory-mib", 32]])
-def test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time(
+def test_lost_reader_of_a_zstd_frame_on_a_shared_link_is_replaced_in_time(
         server, start_job, worker_options):  # noqa: F811
     generator = random.Random(1)
     server.put_object("/bucket/clicks", compress_with_zstd(b"".join(
@@ -225,16 +199,14 @@ def compress_in_short_frames(text):
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
 @pytest.mark.parametrize("compress", [compress_in_short_frames, compress_with_gzip])
-def test_takeover_from_a_seek_point_on_a_shared_link_commits_in_time(
+def test_takeover_within_a_file_on_a_shared_link_commits_in_time(
         server, start_job, compress):  # noqa: F811
     put_random_object(server, compress, 500_000)
     check_commits_after_loss(server, start_job("--order", "time"), 0.2)
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-@pytest.mark.parametrize("file_count, row_count", [(8, 170_000), pytest.param(
-    12, 100_000, marks=pytest.mark.xfail(strict=False, raises=AssertionError,
-                                         reason="files below 32 MiB are requested whole"))])
+@pytest.mark.parametrize("file_count, row_count", [(8, 170_000), (12, 100_000)])
 def test_takeover_among_several_files_on_a_shared_link_commits_in_time(
         server, start_job, file_count, row_count):  # noqa: F811
     put_random_object(server, compress_with_gzip, row_count)
@@ -245,8 +217,6 @@ def test_takeover_among_several_files_on_a_shared_link_commits_in_time(
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/takeover-slow-beside-later-files.md")
 def test_several_zstd_frames_on_a_shared_link_take_under_twice_their_transfer_time(
         server, start_job):  # noqa: F811
     file_count, bytes_per_second = 8, 6e6
@@ -261,39 +231,9 @@ def test_several_zstd_frames_on_a_shared_link_take_under_twice_their_transfer_ti
                timeout_seconds=2 * file_count * len(contents) / bytes_per_second)
 
 
-@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
-@pytest.mark.parametrize("latency_seconds", [0, pytest.param(1, marks=pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="the standby reaches its first point too late"))])
-def test_faster_standby_replaces_the_reader_of_a_zstd_frame(
-        server, start_job, start_spotps, latency_seconds):  # noqa: F811
-    put_random_object(server, compress_with_zstd, 500_000)
-    train = start_job("--order", "time")
-    limit_total_rate(server, 4e6)
-    limit_response_rate = server.select_request_fault
-    slow_offsets = []
-
-    def limit_slow_worker(request):
-        if request.headers["x-amz-security-token"] == "slow":
-            slow_offsets.append(get_first_offset(request))
-            limit_response_rate(request)
-        else:
-            time.sleep(latency_seconds)
-    server.select_request_fault = limit_slow_worker
-    server.token_expiration_times["slow"] = server.token_expiration_times["token"]
-    start_spotps("worker", "--coordinators", train.get_coordinators(), "--threads", 2,
-                 environment=make_environment(server.url, AWS_SESSION_TOKEN="slow"))
-    wait_until(lambda: slow_offsets)
-    train.start_workers(2)
-    check_feature_counts(train, count_keys([(row % 2, row % 50_000) for row in range(500_000)]))
-    assert max(slow_offsets) < len(server.objects["/bucket/clicks"][0]) * 0.7
-
-
 @pytest.mark.parametrize("compress, lost_index, commit_count", [
-    (compress_with_gzip, 0, 1),
-    pytest.param(compress_with_gzip, 65, 10, marks=mark_expected_failure(
-        "a few units have blocks after most of the seek points")),
-    pytest.param(compress_with_zstd, 0, 1, marks=mark_expected_failure(
-        "a zstd frame is read from its start"))])
+    (compress_with_gzip, 0, 1), (compress_with_gzip, 65, 10), (compress_with_zstd, 0, 1),
+    (compress_with_zstd, 65, 10)])
 def test_lost_shuffled_unit_of_a_long_object_starts_in_time(
         server, start_train, start_process, compress, lost_index, commit_count):  # noqa: F811
     generator = random.Random(1)

@@ -36,15 +36,18 @@ def server():
 
 
 @pytest.fixture
-def start_job(server, start_train, start_spotps):
+def start_job(server, start_train, start_spotps, tmp_path):
     """start_job(*arguments) plans an integer job without workers. Its `sample_requests` are the
-    planner's, and its start_workers(count, *arguments) returns the workers."""
+    planner's, and its start_workers(count, *arguments) returns the workers. Unless shares_output,
+    they find none of the seekable copies in --output."""
     environment = make_environment(server.url)
 
-    def start(*arguments):
+    def start(*arguments, shares_output=True):
         train = start_train("--data", "s3://bucket/clicks", "--model", "integer", "--workers", 0,
                             *SMALL_CLUSTER, *arguments, environment=environment)
         train.wait_for_status(lambda status: status["phase"] == "running")
+        for path in [] if shares_output else tmp_path.rglob("seekable-*.spotps"):
+            path.unlink()
         train.sample_requests, server.requests = server.requests, []
         train.start_workers = lambda count, *options: [
             start_spotps("worker", "--coordinators", train.get_coordinators(), "--threads", 2,
@@ -101,27 +104,28 @@ def test_workers_read_little_more_than_the_input(server, start_job, order, max_r
         text, object_rows = make_libsvm_text(row_count, index)
         server.put_object(f"/bucket/clicks/{index}", compress(text))
         rows += object_rows
-    train = start_job("--order", order)
+    train = start_job("--order", order, shares_output=False)
     train.start_workers(4)
     check_feature_counts(train, count_keys(rows))
     assert get_read_ratio(server) <= max_read_ratio
 
 
-def test_memory_does_not_follow_the_size_of_a_compressed_object(server, start_job, tmp_path):
+@pytest.mark.parametrize("shares_output", [False, True])
+def test_memory_does_not_follow_the_size_of_a_compressed_object(server, start_job, shares_output):
     """The object has over 32 MiB, and its 64M features would take 490 MiB."""
     text, rows = make_libsvm_text(4000)
     text = text.replace(b" #", b"".join(b" %d:1" % key for key in range(5000, 5199)) + b" #")
     server.put_object("/bucket/clicks", gzip.compress(text, 1) * 80)
     assert len(server.objects["/bucket/clicks"][0]) > 32 * MIB
-    train = start_job()
-    assert read_peak_memory(train) < 200 * MIB and not list(tmp_path.rglob("*.spotps"))
+    train = start_job(shares_output=shares_output)
+    assert read_peak_memory(train) < 200 * MIB
     (worker,) = train.start_workers(1, "--input-memory-mib", 64)
     assert wait_for_peak_memory(worker) < 200 * MIB
     expected_counts = count_keys(rows) | dict.fromkeys(
         range(5000, 5199), (len(rows), sum(label for label, _ in rows)))
     check_feature_counts(train, {key: (80 * count, 80 * click_count)
                                  for key, (count, click_count) in expected_counts.items()})
-    assert get_read_ratio(server) <= 1.2
+    assert get_read_ratio(server) <= (0.01 if shares_output else 1.2)
 
 
 @pytest.mark.parametrize("column_count, row_count, row_group_size", [(8, 20_000, 2),

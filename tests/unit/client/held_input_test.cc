@@ -61,46 +61,10 @@ TEST_F(HeldInputTest, WaitingTimeOutlivesASessionAndRestartsWithAReadyRun) {
               testing::Each(testing::Property(&pb::HeldUnits::UnpreparedRange::waiting_ms, 500)));
 }
 
-TEST_F(HeldInputTest, RunThatASlowStoreHasShortenedDoesNotRestartTheWaitingTime) {
-  input_.start({.on_assigned = [](const Assignment&) {},
-                .get_progress = [] { return InputProgress{.is_store_slow = true}; }});
-  input_.add_ready_run({0, 2}, nullptr);
-  EXPECT_EQ(make_report(7000).unprepared_ranges(0).waiting_ms(), 7000);
-}
-
-TEST_F(HeldInputTest, ReportsASeekHintOncePerSessionWhenTrainingReachesIt) {
+TEST_F(HeldInputTest, ReportsASeekHintOnce) {
   input_.add_seek_hint(4, {44});
-  input_.add_seek_hint(8, {88});
-  input_.add_ready_run({0, 4}, nullptr);
-  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
-  EXPECT_TRUE(input_.start_attempt({0, 4}, 1));
-  const auto has_first_hint =
-      ElementsAre(testing::Property(&pb::HeldUnits::SeekHint::unit_index, 4));
-  EXPECT_THAT(make_report().seek_hints(), has_first_hint);
-  input_.release_units({0, 6});
-  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
-  input_.reset_sequence();
-  EXPECT_THAT(make_report().seek_hints(), has_first_hint);
-  input_.release_units({6, 10});
-  EXPECT_EQ(make_report().seek_hints_size(), 1);
-  input_.reset_sequence();
-  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
-}
-
-TEST_F(HeldInputTest, ReportsAStandbyHintToEachNewSessionUntilItIsDropped) {
-  pb::WorkerUpdate update;
-  pb::HeldUnits::SeekHint& hint = *update.add_standby_hints();
-  hint.set_unit_index(24);
-  hint.set_standby_split_end(30);
-  hint.add_words(44);
-  input_.handle_update(update, {});
-  EXPECT_THAT(make_report().seek_hints(), IsEmpty());
-  input_.reset_sequence();
   EXPECT_THAT(make_report().seek_hints(),
               ElementsAre(testing::Property(&pb::HeldUnits::SeekHint::words, ElementsAre(44))));
-  hint.clear_words();
-  input_.handle_update(update, {});
-  input_.reset_sequence();
   EXPECT_THAT(make_report().seek_hints(), IsEmpty());
 }
 

@@ -5,9 +5,7 @@
 
 #include "data/input_files.h"
 #include "data/inspection_sample.h"
-#include "data/range_scan.h"
-#include "data/seek_index.h"
-#include "data/standby_decoder.h"
+#include "data/seekable_copy.h"
 #include "unit/data/input_fixture.h"
 
 namespace spotps::data {
@@ -73,109 +71,148 @@ TEST_F(EstimatedFilesTest, RowsBeyondTheEstimateAreSpreadOverManyPositions) {
   }
 }
 
-TEST_F(EstimatedFilesTest, AReaderResumesAtASeekPointWithTheSameRowsAndErrors) {
-  constexpr uint64_t kRowCount = 100'000;
+// Every hundredth row is malformed, and every row has two lines.
+std::string make_multiline_text(int row_count) {
   std::string text = "label,site,user\n";
-  for (uint64_t row = 0; row < kRowCount; ++row) {
-    text += row % 1000 == 999
-                ? "bad,s,u\n"
-                : fmt::format("1,\"s\n{}\",u{}\n",
-                              std::string(kSeekPointInterval / 70'000, 'a' + row % 26), row);
+  for (int row = 0; row < row_count; ++row) {
+    text +=
+        row % 100 == 99 ? "bad,s,u\n" : fmt::format("{},\"s\n{}\",u{}\n", row % 2, row % 7, row);
   }
-  const std::string head = text.substr(0, text.size() / 2);
-  const std::string tail = text.substr(head.size());
-  for (const std::string& bytes :
-       {text, compress_with_gzip(text), compress_with_gzip(head) + compress_with_gzip(tail),
-        compress_with_zstd(head) + compress_with_zstd(tail)}) {
-    SCOPED_TRACE(bytes.size());
-    pb::Manifest manifest = make_estimated_manifest(bytes, kRowCount, kRowCount);
-    const auto read_last_rows = [&](SeekIndex& index, uint64_t max_bad_count) -> Result<Contents> {
-      manifest.set_max_bad_row_count(max_bad_count);
-      Contents contents;
-      const auto reader = make_example_reader(manifest, {.seek_index = &index});
-      RETURN_IF_ERROR(reader->read_range(80'000, kRowCount, [&](const ExampleBatch& batch) {
+  return text;
+}
+
+class SeekableCopyTest : public EstimatedFilesTest {
+ protected:
+  static constexpr int kRowCount = 5000;
+  static constexpr uint64_t kPositionCount = 1000;
+
+  pb::Manifest make_streamed_manifest(const std::string& bytes, uint64_t estimated_row_count) {
+    pb::Manifest manifest = make_estimated_manifest(bytes, kPositionCount, estimated_row_count);
+    manifest.set_max_bad_row_count(kRowCount / 100);
+    return manifest;
+  }
+
+  static std::string get_directory(const pb::Manifest& manifest) {
+    return std::filesystem::path(manifest.files(0).location()).parent_path();
+  }
+
+  static Result<pb::InputFile> find_copy(const pb::Manifest& manifest) {
+    return find_seekable_copy(get_directory(manifest) + "/" + make_seekable_copy_name(manifest, 0));
+  }
+
+  static void add_copy(pb::Manifest& manifest) {
+    ASSERT_TRUE(write_seekable_copies(manifest, {0}, get_directory(manifest), {}).ok());
+    *manifest.mutable_files(0)->mutable_seekable_copy() = *find_copy(manifest);
+  }
+
+  // Returns the contents of each range of 37 positions.
+  static std::vector<Contents> read_ranges(const pb::Manifest& manifest) {
+    std::vector<Contents> ranges;
+    const auto reader = make_example_reader(manifest);
+    for (uint64_t begin = 0; begin < kPositionCount; begin += 37) {
+      Contents& contents = ranges.emplace_back();
+      const Status status = reader->read_range(begin, begin + 37, [&](const ExampleBatch& batch) {
         contents.add_batch(batch);
         return Status();
-      }));
-      return contents;
-    };
-    SeekIndex first_index;
-    const Result<Contents> expected = read_last_rows(first_index, 20);
-    ASSERT_TRUE(expected.ok()) << expected.status().message();
-    EXPECT_EQ(expected->rows.size(), 19'980);
+      });
+      EXPECT_TRUE(status.ok()) << status.message();
+    }
+    return ranges;
+  }
 
-    // A reader that decodes the bytes before the seek point now fails or finds other rows.
-    const std::string path = manifest.files(0).location();
-    const auto write_time = std::filesystem::last_write_time(path);
-    std::fstream(path).seekp(std::ssize(bytes) / 3) << std::string(bytes.size() / 10, '\xff');
-    std::filesystem::last_write_time(path, write_time);
+  // Keeps the file's size and modification time.
+  static void corrupt_middle(const pb::InputFile& file) {
+    const auto write_time = std::filesystem::last_write_time(file.location());
+    std::fstream(file.location()).seekp(static_cast<int64_t>(file.byte_count() / 2))
+        << std::string(16, '\xff');
+    std::filesystem::last_write_time(file.location(), write_time);
+  }
+};
 
-    SeekIndex second_index(first_index.take_hint());
-    const Result<Contents> contents = read_last_rows(second_index, 20);
-    EXPECT_TRUE(contents.ok() && *contents == *expected) << contents.status().message();
-    EXPECT_THAT(read_last_rows(second_index, 1).status().message(), HasSubstr("other:163919:"));
-
-    // As for the stripes of a shuffled split, an open reader skips the gap between two ranges.
-    const std::vector<PositionRange> stripes = {{0, 100}, {80'000, 80'100}};
-    Contents scanned;
-    const auto add_batch = [&](size_t, const ExampleBatch& batch) { scanned.add_batch(batch); };
-    ASSERT_TRUE(visit_sorted_ranges(manifest, stripes,
-                                    {.reader = {.seek_index = &second_index}, .thread_count = 1},
-                                    add_batch)
-                    .ok());
-    ASSERT_EQ(scanned.rows.size(), 200);
-    EXPECT_EQ(scanned.rows[100], expected->rows[0]);
+TEST_F(SeekableCopyTest, EveryPositionHasTheRowsOfTheStream) {
+  const std::string text = make_multiline_text(kRowCount);
+  for (const std::string& bytes : {text, compress_with_gzip(text), compress_with_zstd(text)}) {
+    for (const uint64_t estimated_row_count : {0, 1, 4000, 5000, 9000}) {
+      SCOPED_TRACE(fmt::format("{} bytes, {} estimated rows", bytes.size(), estimated_row_count));
+      pb::Manifest manifest = make_streamed_manifest(bytes, estimated_row_count);
+      const std::vector<Contents> expected = read_ranges(manifest);
+      add_copy(manifest);
+      EXPECT_EQ(manifest.files(0).seekable_copy().end_position(), kRowCount);
+      EXPECT_TRUE(read_ranges(manifest) == expected);
+    }
   }
 }
 
-TEST_F(EstimatedFilesTest, AReaderContinuesAStandbysDecoderUnlessThatIsBeyondItsSeekPoint) {
-  constexpr uint64_t kRowCount = 100'000;
-  std::string text = "label,site,user\n";
-  for (uint64_t row = 0; row < kRowCount; ++row)
-    text +=
-        fmt::format("1,{},u{}\n", std::string(kSeekPointInterval / 70'000, 'a' + row % 26), row);
-  const pb::Manifest manifest =
-      make_estimated_manifest(compress_with_zstd(text), kRowCount, kRowCount);
-  const pb::InputFile& file = manifest.files(0);
-  SeekIndex index;
-  const auto read_last_rows = [&](StandbyDecoder* decoder) {
-    Contents contents;
-    const auto reader =
-        make_example_reader(manifest, {.seek_index = &index, .standby_decoder = decoder});
-    const Status status = reader->read_range(80'000, kRowCount, [&](const ExampleBatch& batch) {
-      contents.add_batch(batch);
-      return Status();
-    });
-    EXPECT_TRUE(status.ok()) << status.message();
-    return contents;
+TEST_F(SeekableCopyTest, AReaderOfTheCopyDecodesNothingOfTheFile) {
+  pb::Manifest manifest =
+      make_streamed_manifest(compress_with_gzip(make_multiline_text(kRowCount)), kRowCount);
+  const std::vector<Contents> expected = read_ranges(manifest);
+  add_copy(manifest);
+  manifest.mutable_files(0)->clear_is_uninspected();
+  manifest.mutable_files(0)->set_format(pb::FORMAT_CSV);
+  manifest.mutable_files(0)->set_is_compressed(true);
+  corrupt_middle(manifest.files(0));
+  EXPECT_TRUE(read_ranges(manifest) == expected);
+}
+
+TEST_F(SeekableCopyTest, TheStreamContinuesAfterACorruptOrMissingCopy) {
+  pb::Manifest manifest =
+      make_streamed_manifest(compress_with_zstd(make_multiline_text(kRowCount)), kRowCount);
+  const std::vector<Contents> expected = read_ranges(manifest);
+  add_copy(manifest);
+  corrupt_middle(manifest.files(0).seekable_copy());
+  EXPECT_TRUE(read_ranges(manifest) == expected);
+  std::filesystem::remove(manifest.files(0).seekable_copy().location());
+  EXPECT_TRUE(read_ranges(manifest) == expected);
+}
+
+TEST_F(SeekableCopyTest, ABadRowBeyondTheLimitIsNamedByItsLine) {
+  pb::Manifest manifest =
+      make_streamed_manifest(compress_with_zstd(make_multiline_text(kRowCount)), kRowCount);
+  add_copy(manifest);
+  manifest.set_max_bad_row_count(1);
+  EXPECT_THAT(read_contents(manifest, kPositionCount).status().message(), HasSubstr("other:399:"));
+}
+
+TEST_F(SeekableCopyTest, ATruncatedFileLeavesNoCopy) {
+  const std::string bytes = compress_with_gzip(make_multiline_text(200'000));
+  pb::Manifest manifest = make_streamed_manifest(bytes.substr(0, bytes.size() - 100), kRowCount);
+  manifest.set_max_bad_row_count(200'000);
+  EXPECT_EQ(write_seekable_copies(manifest, {0}, get_directory(manifest), {}).code(),
+            ErrorCode::kDataLoss);
+  EXPECT_FALSE(find_copy(manifest).ok());
+}
+
+TEST(FilesToCopyTest, AreLongOrALargeShareOfTheInput) {
+  const struct {
+    const char* name;
+    int file_count;
+    uint64_t size_mib;
+    uint64_t row_count;
+    bool is_shuffled;
+    bool is_copied;
+  } test_cases[] = {
+      {"one small file", 1, 4, 0, false, false},
+      {"a few files", 24, 100, 1'000'000, false, true},
+      {"many files", 64, 256, 3'000'000, false, false},
+      {"many large files", 2400, 257, 3'000'000, false, true},
+      {"many files that compress well", 2400, 100, 4'000'000, false, true},
+      {"many shuffled files", 2400, 5, 50'000, true, true},
+      {"many small shuffled files", 2400, 4, 0, true, false},
   };
-  const Contents expected = read_last_rows(nullptr);
-  pb::ByteStreamState state = index.find_point(hash_file(file), kRowCount)->stream();
-  const uint64_t point_offset = state.skipped_byte_count();
-  for (const uint64_t offset : {point_offset / 3, point_offset, point_offset + 1}) {
-    SCOPED_TRACE(offset);
-    StandbyDecoder decoder(file, object_store::ReadBuffer::get_shared_buffer());
-    state.set_skipped_byte_count(offset);
-    ASSERT_TRUE(decoder.advance_to(state).ok());
-    EXPECT_TRUE(read_last_rows(&decoder) == expected);
-    EXPECT_EQ(decoder.take_stream(file, state) == nullptr, offset <= point_offset);
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    pb::Manifest manifest;
+    manifest.set_mean_feature_count(39);
+    for (int index = 0; index < test_case.file_count; ++index) {
+      pb::InputFile& file = *manifest.add_files();
+      file.set_is_compressed(true);
+      file.set_byte_count(test_case.size_mib << 20);
+      file.set_estimated_row_count(test_case.row_count);
+    }
+    EXPECT_EQ(list_files_to_copy(manifest, test_case.is_shuffled).size(),
+              test_case.is_copied ? test_case.file_count : 0);
   }
-}
-
-TEST(SeekIndexTest, IgnoresACorruptHintAndAnotherLibrarysState) {
-  pb::SeekPoint point;
-  point.set_row_index(5);
-  SeekIndex index;
-  index.add_used_point(std::make_shared<pb::SeekPoint>(point));
-  point.set_row_index(7);
-  point.mutable_stream()->set_compression(pb::ByteStreamState::GZIP);
-  index.add_used_point(std::make_shared<pb::SeekPoint>(point));
-  SeekHint hint = index.take_hint();
-  EXPECT_EQ(SeekIndex(hint).find_point(0, 9)->row_index(), 5);
-  EXPECT_EQ(SeekIndex(hint).find_point(0, 4), nullptr);
-  EXPECT_EQ(SeekIndex(hint).find_point(1, 9), nullptr);
-  hint.back() ^= 1;
-  EXPECT_EQ(SeekIndex(hint).find_point(0, 9), nullptr);
 }
 
 TEST_F(EstimatedFilesTest, AFileIsCheckedAgainstTheSchemaWhenItIsOpened) {

@@ -99,40 +99,6 @@ class SchedulerTest : public ::testing::Test {
   std::map<protocol::UnitId, protocol::AttemptId> attempt_ids_;
 };
 
-TEST_F(SchedulerTest, StandbyKeepsASeekHintThroughAFailoverAndTakesOverTheSplit) {
-  pb::JobSpec spec = make_spec(1, 3);
-  spec.mutable_scheduling()->set_prepares_runs(true);
-  spec.mutable_scheduling()->add_split_unit_counts(10);
-  start_job(spec);
-  for (const WorkerId worker_id : {1, 2}) add_worker(worker_id, 1);
-  pb::WorkerReport idle_report;
-  idle_report.mutable_input()->set_read_depth(1);
-  pb::WorkerReport report = idle_report;
-  report.mutable_input()->add_unprepared_ranges()->set_end(10);
-  pb::HeldUnits::SeekHint& hint = *report.mutable_input()->add_seek_hints();
-  hint.add_words(44);
-  hint.set_standby_need(pb::HeldUnits::STANDBY_DECODER);
-  now_ += 500ms;
-  scheduler_->handle_report(1, report, now_);
-  scheduler_->handle_report(2, idle_report, now_);
-  scheduler_->tick(now_);
-  const pb::WorkerUpdate update = scheduler_->take_effects(now_).updates[2];
-  ASSERT_EQ(update.standby_hints_size(), 1);
-
-  // The reader is lost together with the coordinator, which has committed the first unit.
-  log_commit({0, 0},
-             protocol::make_first_attempt_id(state_.get_term().term(), state_.get_term().nonce()));
-  start_term();
-  for (const WorkerId worker_id : {3, 4}) add_worker(worker_id, 1);
-  scheduler_->handle_report(3, idle_report, now_);
-  *idle_report.mutable_input()->mutable_seek_hints() = update.standby_hints();
-  scheduler_->handle_report(4, idle_report, now_);
-  const pb::WorkerUpdate takeover = scheduler_->take_effects(now_).updates[4];
-  ASSERT_EQ(takeover.assignments_size(), 1);
-  EXPECT_THAT(takeover.assignments(0).seek_hint(), ElementsAre(44));
-  EXPECT_GT(takeover.assignments(0).urgent_unit_count(), 0);
-}
-
 TEST_F(SchedulerTest, TaperEndsInInputOrderAndWaitsForAnOldUnit) {
   pb::JobSpec spec = make_spec(8, 3);
   spec.set_clock_count(2);

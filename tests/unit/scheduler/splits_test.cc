@@ -201,7 +201,7 @@ TEST(SplitsTest, SlowHostServesItsOldestSplitsFirst) {
   EXPECT_LT(measure_read_ratio(fleet, 30s), 1.02);
 }
 
-TEST(SplitsTest, SurplusWorkersStayStandbysWhileALimitSetsTheRate) {
+TEST(SplitsTest, SurplusWorkersStayIdleWhileALimitSetsTheRate) {
   FleetOptions options = make_split_options(800, 4000);
   options.staleness_bound = 100;
   options.scheduling.set_max_units_in_flight(64);
@@ -268,7 +268,7 @@ TEST(SplitsTest, UsefulWorkerCountIsTheSameForAnyFleet) {
   }
 }
 
-TEST(SplitsTest, SlowWorkersAreStandbysWhileFasterOnesAreIdle) {
+TEST(SplitsTest, SlowWorkersGetNoSplitWhileFasterOnesAreIdle) {
   FleetSimulation fleet(make_split_options(400, 4000));
   constexpr uint64_t kMeasuredUnitCount = 3 * 8;  // Three runs.
   Worker& slow_worker = fleet.get_worker(0);

@@ -1,0 +1,147 @@
+"""The seekable copies of long remote compressed files, with --output in the bucket."""
+
+import os
+import random
+import signal
+import time
+from collections import Counter
+
+import pytest
+
+from harness import wait_until
+from job_commands import JobCluster, RequestBarrier, read_key_counts, use_storage
+from storage_server import StorageServer
+from test_reassignment import (MAX_REASSIGNMENT_SECONDS, SharedLink, compress_with_gzip,
+                               get_first_offset, put_long_object)
+from test_splits import compress_with_zstd, count_keys, make_libsvm_text
+
+INPUT_PATH = "/bucket/clicks"
+OUTPUT = "s3://bucket/out"
+ARGUMENTS = ["--model=integer", "--data=s3://bucket/clicks", "--order=time", f"--output={OUTPUT}"]
+
+
+@pytest.fixture
+def storage(monkeypatch, tmp_path):
+    with StorageServer() as server:
+        use_storage(server, monkeypatch, tmp_path)
+        yield server
+
+
+@pytest.fixture
+def cluster(storage, start_spotps, tmp_path):
+    return JobCluster(start_spotps, tmp_path)
+
+
+def put_input(storage, compress):
+    """Stores about 5 MB, and returns the rows."""
+    text, rows = make_libsvm_text(50_000)
+    storage.put_object(INPUT_PATH, compress(text))
+    return rows
+
+
+def list_copies(storage):
+    return [path for path in list(storage.objects) if "/seekable-" in path]
+
+
+def check_counts(rows):
+    assert read_key_counts(OUTPUT) == {key: count for key, (count, _) in count_keys(rows).items()}
+
+
+def test_lost_reader_is_replaced_without_the_file_and_the_copy_is_removed(storage, cluster):
+    rows = put_long_object(storage, compress_with_zstd, 25)
+    submitter = cluster.start_submitter(*ARGUMENTS, "--compute-time-ms=20")
+    cluster.wait_for_phase("running")
+    assert len(list_copies(storage)) == 1
+    storage.select_request_fault = RequestBarrier(lambda request: request.path == INPUT_PATH)
+    reader = cluster.start_worker()
+    wait_until(lambda: cluster.get_status()["progress_fraction"] > 0.5)
+    reader.kill()
+    deadline = time.monotonic() + MAX_REASSIGNMENT_SECONDS
+    cluster.start_worker()
+    target = cluster.get_status()["committed_unit_count"] + 10
+    wait_until(lambda: cluster.get_status()["committed_unit_count"] >= target)
+    assert time.monotonic() < deadline
+    storage.select_request_fault.release_requests()
+    submitter.wait_for_success()
+    check_counts(rows)
+    assert list_copies(storage) == []
+
+
+@pytest.mark.parametrize("method, message", [("GET", "from its start"), ("PUT", "cannot convert")])
+def test_job_streams_a_file_whose_copy_is_denied(storage, cluster, method, message):
+    def deny_copy(request):
+        return "deny" if request.command == method and "/seekable-" in request.path else None
+    rows = put_input(storage, compress_with_gzip)
+    if method == "PUT":
+        storage.select_request_fault = deny_copy
+    submitter = cluster.start_submitter(*ARGUMENTS)
+    cluster.wait_for_phase("running")
+    storage.select_request_fault = deny_copy
+    worker = cluster.start_worker()
+    submitter.wait_for_success()
+    check_counts(rows)
+    assert message in (worker if method == "GET" else submitter).read_log()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_resume_converts_only_a_file_whose_copy_is_lost(storage, cluster, is_lost):
+    rows = put_input(storage, compress_with_zstd)
+    cluster.abandon_job(*ARGUMENTS)
+    if is_lost:
+        del storage.objects[list_copies(storage)[0]]
+    submitter = cluster.start_submitter(*ARGUMENTS)
+    wait_until(lambda: "resuming job" in submitter.read_log())
+    assert ("converting" in submitter.read_log()) == is_lost
+    worker = cluster.start_worker()
+    submitter.wait_for_success()
+    check_counts(rows)
+    assert "from its start" not in worker.read_log()
+
+
+def test_interrupted_conversion_leaves_no_copy(storage, cluster):
+    text, rows = make_libsvm_text(20_000)
+    storage.put_object(INPUT_PATH, compress_with_gzip(text) * 20)
+    submitter = None
+
+    def is_late_read_of_conversion(request):
+        return (request.path == INPUT_PATH and get_first_offset(request) > 20e6 and
+                "converting" in submitter.read_log())
+    storage.select_request_fault = barrier = RequestBarrier(is_late_read_of_conversion)
+    submitter = cluster.start_submitter(*ARGUMENTS)
+    barrier.wait_for_request()
+    submitter.send_signal(signal.SIGINT)
+    assert submitter.wait_for_exit(timeout_seconds=MAX_REASSIGNMENT_SECONDS) != 0
+    assert list_copies(storage) == []
+    barrier.release_requests()
+    cluster.run_job(*ARGUMENTS).wait_for_success()
+    check_counts(rows * 20)
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
+@pytest.mark.parametrize("latency_seconds", [0, 1])
+def test_faster_workers_replace_the_slow_reader_of_a_zstd_frame(storage, cluster, latency_seconds):
+    generator = random.Random(1)
+    rows = [generator.sample(range(5000), 100) for _ in range(2000)]
+    text = "".join(f"{index % 2} {':1 '.join(map(str, keys))}:1\n"
+                   for index, keys in enumerate(rows)).encode()
+    storage.put_object(INPUT_PATH, compress_with_zstd(text * 250))
+    submitter = cluster.start_submitter(*ARGUMENTS)
+    cluster.wait_for_phase("running")
+    copy_size = len(storage.objects[list_copies(storage)[0]][0])
+    slow_link = SharedLink(4e6)
+
+    def limit_slow_worker(request):
+        if request.headers["x-amz-security-token"] == "slow":
+            slow_link.limit_response(request)
+        elif request.command == "GET":
+            time.sleep(latency_seconds)
+    storage.select_request_fault = limit_slow_worker
+    storage.token_expiration_times["slow"] = storage.token_expiration_times["token"]
+    cluster.start_command("worker", "--threads=2", environment={"AWS_SESSION_TOKEN": "slow"})
+    wait_until(lambda: slow_link.byte_count)
+    for _ in range(2):
+        cluster.start_command("worker", "--threads=2")
+    submitter.wait_for_success()
+    counts = Counter(key for keys in rows for key in keys)
+    assert read_key_counts(OUTPUT) == {key: 250 * count for key, count in counts.items()}
+    assert slow_link.byte_count < 0.7 * copy_size
