@@ -1,209 +1,52 @@
 #include "input/input_pipeline.h"
 
-#include <absl/strings/numbers.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <list>
 #include <mutex>
 #include <optional>
 #include <set>
 #include <thread>
 
 #include "base/background_threads.h"
-#include "base/environment.h"
-#include "base/free_memory.h"
-#include "data/input_segments.h"
-#include "input/memory_reservation.h"
+#include "input/stream_set.h"
 #include "object_store/http_client.h"
-#include "object_store/read_buffer.h"
 
 namespace spotps::input {
 namespace {
 
-// The memory of one entry: in a builder, which keeps it; in a prepared run, at most; and in a
-// shuffled source.
-constexpr uint64_t kBuilderEntrySize = 24;
-constexpr uint64_t kPreparedEntrySize = 8;
-constexpr uint64_t kShuffledEntrySize = 10;
-constexpr uint64_t kMaxBufferCapacity = 512 << 20;  // Two row groups of the largest common size.
-// The rows that a scan takes along for other streams, which hardly delay its own.
-constexpr uint64_t kMaxCompanionSize = 4 << 20;
 constexpr uint64_t kMaxCompanionDistance = 8192;  // In units. Bounds a source's index.
 // The assignments of one message from the coordinator arrive within this time.
 constexpr std::chrono::milliseconds kCompanionDelay(20);
-constexpr size_t kMaxRetainedBufferCount = 2;
-
-// The coordinator retries a split, and needs the error within seconds to name the cause.
-constexpr std::chrono::seconds kRetryTimeout(3);
 // Gives an attempt three quarters of a core that it shares with a preparing thread.
 constexpr int kNicenessIncrement = 5;
 
-// Returns the bytes that `spotps train` leaves to each of its workers, or else UINT64_MAX.
-uint64_t read_memory_share() {
-  constexpr uint64_t kMinShare = 16 << 20;
-  uint64_t share = 0;
-  return absl::SimpleAtoi(base::get_environment_value({"SPOTPS_INPUT_MEMORY_SHARE"}), &share)
-             ? std::max(share, kMinShare)
-             : UINT64_MAX;
-}
-
-// A worker with fewer threads than cores probably shares its machine with other workers.
-uint64_t choose_default_budget(uint32_t thread_count) {
-  constexpr uint64_t kMinSharedBudget = 2ULL << 30;  // Holds a shuffled split.
-  const uint64_t byte_count = base::measure_free_memory() / 2;
-  return std::min({byte_count, read_memory_share(),
-                   std::max(byte_count * thread_count / base::get_cpu_count(), kMinSharedBudget)});
-}
-
-bool ranges_overlap(UnitRange first, UnitRange second) {
-  return std::max(first.begin, second.begin) < std::min(first.end, second.end);
-}
-
-// What the pipeline needs to know of an input.
-struct InputTraits {
-  explicit InputTraits(const UnitInput& input)
-      : input(input),
-        is_remote(data::has_remote_files(input.get_manifest())),
-        has_free_seeks(data::has_free_seeks(input.get_manifest())),
-        is_sequential(!input.is_shuffled() && data::has_compressed_files(input.get_manifest())),
-        segment_length(data::get_mean_segment_length(input.get_manifest())),
-        has_seekable_segments(!data::has_compressed_files(input.get_manifest())),
-        has_overlapping_parts(input.is_shuffled() || segment_length > 1),
-        stored_entry_size(data::get_bytes_per_position(input.get_manifest()) *
-                          input.get_manifest().position_count() /
-                          (input.get_manifest().estimated_row_count() + 1) /
-                          (input.get_manifest().mean_feature_count() + 1)) {}
-
-  uint64_t estimate_entry_count(UnitRange units) const {
-    return input.get_mean_entry_count() * units.get_length();
-  }
-
-  bool has_parallel_scans() const { return input.is_shuffled() && !has_free_seeks; }
-
-  // Returns whether a scan for the units decodes about all of their split, as for any other units.
-  bool scans_whole_split(UnitRange units) const {
-    if (!has_parallel_scans() || !has_seekable_segments) return false;
-    const std::vector<PositionRange> ranges = input.list_ranges({units.begin, units.begin + 1});
-    uint64_t unit_length = 0;
-    for (const PositionRange& range : ranges) unit_length += range.get_length();
-    return ranges.size() * units.get_length() * segment_length >
-           unit_length * input.find_split(units.begin).get_length();
-  }
-
-  // Returns the memory of an open source.
-  uint64_t estimate_source_size(UnitRange units) const {
-    return input.is_shuffled() ? estimate_entry_count(units) * kShuffledEntrySize
-                               : input.get_manifest().reader_byte_count();
-  }
-
-  const UnitInput& input;
-  const bool is_remote;
-  const bool has_free_seeks;
-  const bool is_sequential;
-  const double segment_length;
-  const bool has_seekable_segments;
-  const bool has_overlapping_parts;  // The parts of a split need some of the same bytes.
-  const double stored_entry_size;
-};
-
-// The fetched bytes that the streams of a split share.
-struct SplitBuffer {
-  UnitRange split;
-  std::shared_ptr<object_store::ReadBuffer> buffer;
-  MemoryReservation memory;
-};
-
-// Consecutive units that one thread at a time reads. A split starts as one stream.
-struct Stream {
-  const InputTraits& traits;
-  UnitRange units;  // Those that no task has taken.
-  uint64_t run_length;
-  MemoryReservation memory;  // Of source.
-  const data::SeekHint seek_hint;
-  std::shared_ptr<SplitBuffer> buffer = nullptr;
-  std::optional<UnitSource> source = std::nullopt;
-  bool is_busy = false;  // A task opens source, or reads the units that end at units.begin.
-};
-
-struct PooledBuilder {
-  std::unique_ptr<RunBuilder> builder;
-  MemoryReservation memory;
-};
-
-// The opening of a stream's source, which waits for its bytes, or the preparation of one run.
-struct Task {
-  Task(UnitRange units, std::atomic<uint64_t>& used_size, std::shared_ptr<Stream> stream)
-      : units(units), memory(used_size), seek_hint(stream->seek_hint), stream(std::move(stream)) {}
-
-  bool is_opening() const { return builder == nullptr; }
-
-  UnitRange units;  // Empty while opening.
-  MemoryReservation memory;
-  const data::SeekHint seek_hint;
-  std::shared_ptr<Stream> stream;  // Null once the rows are read.
-  // Busy streams whose rows the same scan reads, and the memory for more until that starts.
-  std::vector<std::shared_ptr<Stream>> companions;
-  uint64_t companion_capacity = 0;
-  std::unique_ptr<PooledBuilder> builder;
-  std::atomic<bool> is_cancelled = false;
-};
-
 }  // namespace
 
+// Decides which streams get a task, and runs the tasks.
 class InputPipeline::State : public std::enable_shared_from_this<State> {
  public:
   explicit State(PipelineOptions options)
-      : options_(std::move(options)),
-        inputs_(options_.inputs.begin(), options_.inputs.end()),
-        budget_(options_.memory_byte_count > 0 ? options_.memory_byte_count
-                                               : choose_default_budget(options_.thread_count)),
-        max_entry_count_(std::clamp<uint64_t>(
-            budget_ / 3 / (kBuilderEntrySize + kPreparedEntrySize), 1, kMaxRunEntryCount)),
-        entry_limit_(max_entry_count_) {
-    spdlog::debug("the input memory is {} MiB", budget_ >> 20);
-  }
+      : options_(std::move(options)), budget_(options_.memory_byte_count, options_.thread_count) {}
 
   void add_split(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint) {
     const std::lock_guard lock(mutex_);
-    add_streams(units, run_length, seek_hint);
+    units_.add_streams(units, run_length, seek_hint);
     start_tasks();
   }
 
   void prioritize_units(UnitRange units) {
     const std::lock_guard lock(mutex_);
-    urgent_ranges_.push_back(units);
+    units_.add_urgent_range(units);
     start_tasks();
   }
 
   void remove_units(UnitRange units) {
     const std::lock_guard lock(mutex_);
-    std::erase_if(urgent_ranges_, std::bind_front(ranges_overlap, units));
-    for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
-      if (!ranges_overlap(stream->units, units)) continue;
-      if (units.end < stream->units.end) divide_stream(*stream, units.end);
-      stream->units.end = std::max(stream->units.begin, units.begin);
-    }
-    for (Task& task : tasks_) {
-      if (!ranges_overlap(task.units, units) || task.is_cancelled.exchange(true)) continue;
-      add_streams({task.units.begin, units.begin}, task.units.get_length(), task.seek_hint);
-      add_streams({units.end, task.units.end}, task.units.get_length(), task.seek_hint);
-    }
-    for (Task& task : tasks_) {
-      const auto is_empty = [](const auto& stream) { return stream->units.get_length() == 0; };
-      if (task.is_opening() && task.stream && is_empty(task.stream) &&
-          std::ranges::all_of(task.companions, is_empty)) {
-        task.is_cancelled = true;
-      }
-      if (task.is_cancelled && task.stream && task.stream->buffer &&
-          !is_needed(*task.stream->buffer)) {
-        task.stream->buffer->buffer->cancel_reads();
-        std::erase(retained_buffers_, task.stream->buffer);
-      }
-    }
+    units_.remove_units(units);
     start_tasks();
   }
 
@@ -213,7 +56,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     const std::lock_guard lock(mutex_);
     tasks_.clear();
     streams_.clear();
-    retained_buffers_.clear();
+    buffers_.drop_unused_buffers();
     idle_builders_.clear();
   }
 
@@ -228,74 +71,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   std::vector<UnitRange> list_fetched_ranges() {
     const std::lock_guard lock(mutex_);
-    std::vector<UnitRange> ranges;
-    for (const std::shared_ptr<Stream>& stream : streams_) {
-      if (!stream->traits.is_remote || !stream->source) continue;
-      if (!stream->buffer || !stream->buffer->buffer->is_fetching())
-        ranges.push_back(stream->units);
-    }
-    return ranges;
+    return units_.list_fetched_ranges();
   }
 
  private:
   // The functions up to open_source require mutex_.
-
-  void add_streams(UnitRange units, uint64_t run_length, const data::SeekHint& seek_hint) {
-    for (const InputTraits& traits : inputs_) {
-      const auto [begin, end] = traits.input.get_units();
-      if (!ranges_overlap(units, {begin, end})) continue;
-      streams_.emplace_back(new Stream{traits,
-                                       {std::max(units.begin, begin), std::min(units.end, end)},
-                                       run_length,
-                                       MemoryReservation(used_size_),
-                                       seek_hint});
-    }
-  }
-
-  bool has_unprepared_units(UnitRange range) const {
-    const auto overlaps_range = std::bind_front(ranges_overlap, range);
-    return std::ranges::any_of(streams_, overlaps_range, &Stream::units) ||
-           std::ranges::any_of(tasks_, overlaps_range, &Task::units);
-  }
-
-  std::optional<UnitRange> find_urgent_range(uint64_t unit) const {
-    const auto range = std::ranges::find_if(
-        urgent_ranges_, std::bind_front(ranges_overlap, UnitRange{unit, unit + 1}));
-    return range == urgent_ranges_.end() ? std::nullopt : std::optional(*range);
-  }
-
-  // Moves the units from first_unit to a new stream, which shares what stream has read.
-  void divide_stream(Stream& stream, uint64_t first_unit) {
-    add_streams({first_unit, std::exchange(stream.units.end, first_unit)}, stream.run_length,
-                stream.seek_hint);
-    Stream& tail = *streams_.back();
-    if (!stream.traits.input.is_shuffled()) {
-      tail.buffer = stream.buffer;
-    } else if (stream.source) {
-      tail.source = stream.source->share_rows();
-      tail.memory.set_size(stream.traits.estimate_source_size(tail.units));
-      stream.memory.set_size(stream.traits.estimate_source_size(stream.units));
-    } else if (Task* scan = find_scan(stream)) {
-      add_companion(*scan, streams_.back());
-      stream.memory.set_size(stream.traits.estimate_source_size(stream.units));
-    }
-  }
-
-  // Returns the task that is opening the source of stream, or null.
-  Task* find_scan(const Stream& stream) {
-    const auto task = std::ranges::find_if(tasks_, [&](const Task& candidate) {
-      return !candidate.is_cancelled &&
-             (candidate.stream.get() == &stream ||
-              std::ranges::count(candidate.companions, &stream, &std::shared_ptr<Stream>::get) > 0);
-    });
-    return task == tasks_.end() ? nullptr : &*task;
-  }
-
-  static void add_companion(Task& scan, const std::shared_ptr<Stream>& stream) {
-    stream->is_busy = true;
-    stream->memory.set_size(stream->traits.estimate_source_size(stream->units));
-    scan.companions.push_back(stream);
-  }
 
   // A scan of its own would fetch and decode the same bytes, and delay the other.
   bool try_join_scan(const std::shared_ptr<Stream>& stream) {
@@ -313,21 +93,10 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
         continue;
       }
       task.companion_capacity -= size;
-      add_companion(task, stream);
+      task.add_companion(stream);
       return true;
     }
     return false;
-  }
-
-  bool is_needed(const SplitBuffer& buffer) const {
-    return std::ranges::any_of(streams_,
-                               [&](const auto& stream) {
-                                 return stream->buffer.get() == &buffer &&
-                                        stream->units.get_length() > 0;
-                               }) ||
-           std::ranges::any_of(tasks_, [&](const Task& task) {
-             return !task.is_cancelled && task.stream && task.stream->buffer.get() == &buffer;
-           });
   }
 
   void start_tasks() {
@@ -350,7 +119,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     std::ranges::sort(streams_, {}, [](const auto& stream) { return stream->units.begin; });
     start_urgent_streams();
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
-      if (stream->is_busy || find_urgent_range(stream->units.begin)) continue;
+      if (stream->is_busy || units_.find_urgent_range(stream->units.begin)) continue;
       if (try_join_scan(stream)) continue;
       // An opening can take seconds, so one of later units does not delay this stream.
       const size_t task_count = std::ranges::count_if(tasks_, [&](const Task& task) {
@@ -367,11 +136,10 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   // Opens every urgent stream, and prepares one run of them at a time.
   void start_urgent_streams() {
-    if (urgent_ranges_.empty()) return;
     for (const std::shared_ptr<Stream>& stream : std::vector(streams_)) {
-      if (stream->is_busy || !find_urgent_range(stream->units.begin)) continue;
+      if (stream->is_busy || !units_.find_urgent_range(stream->units.begin)) continue;
       const auto is_urgent_run = [this](const Task& task) {
-        return task.stream && !task.is_opening() && find_urgent_range(task.units.begin);
+        return task.stream && !task.is_opening() && units_.find_urgent_range(task.units.begin);
       };
       if (!stream->source) {
         if (!try_join_scan(stream)) try_start_opening(stream);
@@ -388,9 +156,9 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       Stream& stream = *entry;
       const bool is_shuffled = stream.traits.input.is_shuffled();
       if (stream.units.get_length() == 0 || stream.traits.is_sequential || !stream.source) continue;
-      if (!is_shuffled && used_size_ > budget_ / 2) return false;
+      if (!is_shuffled && budget_.get_used_size() > budget_.get_size() / 2) return false;
       const uint64_t run_count = (stream.units.get_length() - 1) / stream.run_length + 1;
-      divide_stream(stream, stream.units.begin + run_count / 2 * stream.run_length);
+      units_.divide_stream(stream, stream.units.begin + run_count / 2 * stream.run_length);
       return true;
     }
     return false;
@@ -398,8 +166,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   UnitRange get_next_run(const Stream& stream) const {
     const uint64_t begin = stream.units.begin;
-    const auto max_length =
-        static_cast<uint64_t>(entry_limit_ / stream.traits.input.get_mean_entry_count());
+    const auto max_length = static_cast<uint64_t>(budget_.get_entry_limit() /
+                                                  stream.traits.input.get_mean_entry_count());
     return {begin, begin + std::min({stream.units.get_length(), stream.run_length,
                                      std::max<uint64_t>(max_length, 1),
                                      options_.partition_count - begin % options_.partition_count})};
@@ -410,41 +178,19 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   UnitRange choose_source_units(const Stream& stream) const {
     const bool is_shuffled = stream.traits.input.is_shuffled();
     const UnitRange run = get_next_run(stream);
-    const std::optional<UnitRange> urgent_range = find_urgent_range(run.begin);
+    const std::optional<UnitRange> urgent_range = units_.find_urgent_range(run.begin);
     const uint64_t run_size = stream.traits.estimate_source_size(run) + 1;
-    const uint64_t extra_run_count = get_companion_capacity(stream.traits, run) / 2 / run_size;
-    const uint64_t end = urgent_range && (is_shuffled || used_size_ > budget_ / 2)
-                             ? std::clamp(urgent_range->end + extra_run_count * run.get_length(),
-                                          run.end, stream.units.end)
-                             : stream.units.end;
+    const uint64_t extra_run_count =
+        budget_.get_companion_capacity(stream.traits, run) / 2 / run_size;
+    const uint64_t end =
+        urgent_range && (is_shuffled || budget_.get_used_size() > budget_.get_size() / 2)
+            ? std::clamp(urgent_range->end + extra_run_count * run.get_length(), run.end,
+                         stream.units.end)
+            : stream.units.end;
     if (!is_shuffled) return {run.begin, end};
     if (stream.traits.has_free_seeks) return run;
-    const uint64_t run_count = budget_ * 2 / 3 / run_size;
+    const uint64_t run_count = budget_.get_size() * 2 / 3 / run_size;
     return {run.begin, std::clamp(run.begin + run_count * run.get_length(), run.end, end)};
-  }
-
-  uint64_t get_companion_capacity(const InputTraits& traits, UnitRange units) const {
-    return traits.scans_whole_split(units) ? std::min(budget_ / 4, kMaxCompanionSize) : 0;
-  }
-
-  uint64_t get_buffer_capacity() const { return std::min(budget_ / 4, kMaxBufferCapacity); }
-
-  uint64_t estimate_buffer_size(const InputTraits& traits, UnitRange split) const {
-    return std::min<uint64_t>(get_buffer_capacity(),
-                              traits.estimate_entry_count(split) * traits.stored_entry_size);
-  }
-
-  std::shared_ptr<SplitBuffer> make_buffer(const InputTraits& traits, UnitRange split,
-                                           UnitRange units) {
-    std::shared_ptr<SplitBuffer> buffer(
-        new SplitBuffer{split,
-                        std::make_shared<object_store::ReadBuffer>(get_buffer_capacity(),
-                                                                   kRetryTimeout, units.begin),
-                        MemoryReservation(used_size_)});
-    buffer->memory.set_size(estimate_buffer_size(traits, split));
-    if (units != split && traits.has_overlapping_parts) retained_buffers_.push_back(buffer);
-    if (retained_buffers_.size() > kMaxRetainedBufferCount) retained_buffers_.pop_front();
-    return buffer;
   }
 
   bool try_start_opening(const std::shared_ptr<Stream>& stream) {
@@ -453,14 +199,13 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     const uint64_t reader_size = traits.input.get_manifest().reader_byte_count();
     // One thread may be waiting for remote bytes.
     const uint64_t scan_thread_count = std::clamp<uint64_t>(
-        budget_ / 8 / (reader_size + 1), 1,
+        budget_.get_size() / 8 / (reader_size + 1), 1,
         traits.has_parallel_scans() ? options_.thread_count + traits.is_remote : 1);
     const uint64_t scan_size = traits.input.is_shuffled() ? scan_thread_count * reader_size : 0;
     const UnitRange split = traits.input.find_split(units.begin);
-    const auto retained = std::ranges::find(retained_buffers_, split, &SplitBuffer::split);
-    if (!stream->buffer && retained != retained_buffers_.end()) stream->buffer = *retained;
+    if (!stream->buffer) stream->buffer = buffers_.find_retained_buffer(split);
     const bool needs_buffer = traits.is_remote && !stream->buffer;
-    const uint64_t buffer_size = needs_buffer ? estimate_buffer_size(traits, split) : 0;
+    const uint64_t buffer_size = needs_buffer ? buffers_.estimate_size(traits, split) : 0;
     // Sources must leave room for a run.
     const bool has_builder =
         !idle_builders_.empty() || !std::ranges::all_of(tasks_, &Task::is_opening);
@@ -470,16 +215,16 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
                    traits.estimate_source_size(units) + scan_size + buffer_size + run_size))
       return false;
 
-    if (units.end < stream->units.end) divide_stream(*stream, units.end);
+    if (units.end < stream->units.end) units_.divide_stream(*stream, units.end);
     stream->memory.set_size(traits.estimate_source_size(units));
-    if (needs_buffer) stream->buffer = make_buffer(traits, split, units);
+    if (needs_buffer) stream->buffer = buffers_.make_buffer(traits, split, units);
     const data::RangeScanOptions options = {
         .buffer = stream->buffer ? stream->buffer->buffer : nullptr,
         .thread_count = static_cast<int>(scan_thread_count)};
     Task& opening =
         add_task(stream, units.begin, [=, this](Task& task) { open_source(task, options); });
     opening.memory.set_size(scan_size);
-    opening.companion_capacity = get_companion_capacity(traits, units);
+    opening.companion_capacity = budget_.get_companion_capacity(traits, units);
     return true;
   }
 
@@ -505,7 +250,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
                  std::unique_ptr<PooledBuilder> builder = nullptr) {
     stream->is_busy = true;
     const UnitRange units = {std::exchange(stream->units.begin, end_unit), end_unit};
-    const auto task = tasks_.emplace(tasks_.end(), units, used_size_, stream);
+    const auto task = tasks_.emplace(tasks_.end(), units, budget_, stream);
     task->builder = std::move(builder);
     threads_.submit([this, task, run_task = std::move(run_task)] {
       pthread_setname_np(pthread_self(), "spotps-input");
@@ -524,15 +269,13 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   // Returns whether stream may take byte_count more bytes. The oldest stream, and an urgent one,
   // always prepare one run while another trains.
   bool make_room(const Stream& stream, uint64_t byte_count) {
-    while (used_size_ + byte_count > budget_ && idle_builders_.size() > 1) {
+    while (!budget_.has_room(byte_count) && idle_builders_.size() > 1) {
       idle_builders_.erase(idle_builders_.begin());
     }
-    if (used_size_ + byte_count > budget_) {
-      std::erase_if(retained_buffers_, [](const auto& buffer) { return buffer.use_count() == 1; });
-    }
-    if (used_size_ + byte_count <= budget_) return true;
+    if (!budget_.has_room(byte_count)) buffers_.drop_unused_buffers();
+    if (budget_.has_room(byte_count)) return true;
     const uint64_t unit = stream.units.begin;
-    if (const std::optional<UnitRange> range = find_urgent_range(unit);
+    if (const std::optional<UnitRange> range = units_.find_urgent_range(unit);
         range &&
         std::distance(ready_units_.lower_bound(range->begin), ready_units_.lower_bound(unit)) < 2) {
       return true;
@@ -544,7 +287,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
   std::unique_ptr<PooledBuilder> take_builder() {
     if (idle_builders_.empty()) {
-      idle_builders_.emplace_back(new PooledBuilder{nullptr, MemoryReservation(used_size_)});
+      idle_builders_.emplace_back(new PooledBuilder{nullptr, budget_.make_reservation()});
     }
     std::unique_ptr<PooledBuilder> builder = std::move(idle_builders_.back());
     idle_builders_.pop_back();
@@ -596,18 +339,16 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       return options_.on_failure(entry_count.ok() ? units.begin : end_unit, run.status());
     }
     if (run->has_too_many_keys && units.get_length() > 1) {
-      entry_limit_ = std::min(entry_limit_.load(), *entry_count / 2);
-      return add_streams(units, units.get_length() / 2, task.seek_hint);
+      budget_.lower_entry_limit(*entry_count / 2);
+      return units_.add_streams(units, units.get_length() / 2, task.seek_hint);
     }
-    entry_limit_ = std::min(entry_limit_ + entry_limit_ / 16, max_entry_count_);
+    budget_.raise_entry_limit();
     task.memory.set_size(0);
-    std::erase_if(urgent_ranges_, [&](UnitRange range) {
-      return ranges_overlap(units, range) && !has_unprepared_units(range);
-    });
+    units_.record_prepared_units(units);
     std::shared_ptr<void> examples = track_run(units, *std::move(run));
     lock.unlock();
     spdlog::debug("prepared units [{}, {}); {} bytes of input memory are in use", units.begin,
-                  units.end, used_size_.load());
+                  units.end, budget_.get_used_size());
     options_.on_ready(units, std::move(examples));
   }
 
@@ -636,7 +377,8 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       return check_progress(task);
     };
     // The next unit is expected to be like the previous one.
-    for (; end_unit < task.units.end && entry_count + unit_entry_count <= entry_limit_ * 9 / 8;
+    for (; end_unit < task.units.end &&
+           entry_count + unit_entry_count <= budget_.get_entry_limit() * 9 / 8;
          ++end_unit) {
       unit_entry_count = 0;
       RETURN_IF_ERROR(stream.source->read_unit(end_unit, append_batch));
@@ -653,26 +395,13 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
   // Lets another thread read on, while this one finishes the run.
   void release_stream(Task& task, uint64_t end_unit, bool has_succeeded) {
     const std::lock_guard lock(mutex_);
-    Stream& stream = *std::exchange(task.stream, nullptr);
-    stream.is_busy = false;
-    for (const std::shared_ptr<Stream>& companion : std::exchange(task.companions, {})) {
-      companion->is_busy = false;
-      if (stream.source) companion->source = stream.source->share_rows();
-      companion->memory.set_size(
-          stream.source ? stream.traits.estimate_source_size(companion->units) : 0);
-    }
-    if (!task.is_cancelled && has_succeeded) {
-      stream.units.begin = task.units.end = end_unit;
-    } else if (!task.is_cancelled) {
-      stream.units.end = stream.units.begin;
-    }
-    stream.memory.set_size(stream.source ? stream.traits.estimate_source_size(stream.units) : 0);
+    task.release_stream(end_unit, has_succeeded);
     start_tasks();
   }
 
   // Requires mutex_.
   std::shared_ptr<void> track_run(UnitRange units, PreparedRun run) {
-    used_size_ += run.byte_count;
+    budget_.add_run(run.byte_count);
     void* const examples = run.examples.get();
     return {examples, [weak_self = weak_from_this(), entry = ready_units_.insert(units.begin),
                        run = std::move(run)](void*) mutable {
@@ -680,29 +409,22 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
               const std::shared_ptr<State> self = weak_self.lock();
               if (!self) return;
               const std::lock_guard lock(self->mutex_);
-              self->used_size_ -= run.byte_count;
+              self->budget_.remove_run(run.byte_count);
               self->ready_units_.erase(entry);
               self->start_tasks();
             }};
   }
 
   const PipelineOptions options_;
-  const std::vector<InputTraits> inputs_;
-  const uint64_t budget_;
-  const uint64_t max_entry_count_;
-
   const int niceness_ = getpriority(PRIO_PROCESS, getpid()) + kNicenessIncrement;
-  std::atomic<uint64_t> used_size_ = 0;
-  // Of one run. It drops after a run with too many keys, and then recovers.
-  std::atomic<uint64_t> entry_limit_;
+  InputBudget budget_;
   std::atomic<uint64_t> progress_count_ = 0;
 
   std::mutex mutex_;
-  std::vector<std::shared_ptr<Stream>> streams_;
-  std::vector<UnitRange> urgent_ranges_;  // Until all their units are prepared.
-  // Of the latest splits that were read in part.
-  std::list<std::shared_ptr<SplitBuffer>> retained_buffers_;
-  std::list<Task> tasks_;
+  SplitBuffers buffers_{budget_};
+  StreamSet units_{options_.inputs, budget_, buffers_};
+  std::vector<std::shared_ptr<Stream>>& streams_ = units_.get_streams();
+  std::list<Task>& tasks_ = units_.get_tasks();
   std::vector<std::unique_ptr<PooledBuilder>> idle_builders_;
   std::multiset<uint64_t> ready_units_;  // The first of each prepared run.
   base::BackgroundThreads threads_;

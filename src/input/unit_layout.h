@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -14,6 +15,10 @@ using data::PositionRange;
 
 // Consecutive units, numbered clock * partition_count + partition.
 using UnitRange = PositionRange;
+
+inline bool ranges_overlap(UnitRange first, UnitRange second) {
+  return std::max(first.begin, second.begin) < std::min(first.end, second.end);
+}
 
 // Returns the number of work offsets in one epoch: position_count, with each stripe rounded up to
 // whole blocks.
