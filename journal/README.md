@@ -80,6 +80,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Reading input as its owner means it](reading-input.md)
 - [Input speed](input-speed.md)
 - [Reading any range of any input](input-splitting.md)
+- [Bounded rereads: seekable copies instead of standby decoders](bounded-rereads.md)
 - [Reading whole splits](splits-input.md)
 - [Parquet](parquet.md)
 - [Input with slow seeks](remote-input.md)

@@ -18,6 +18,8 @@ It is now a facade over parts, each of which uses only those before it:
 
 The apparent cycle was that every rule requeues a worker, while a worker's priority seemed to belong to granting and assigning. The priorities only read leases and timings, so `WorkerQueues` computes them below both.
 
+`StandbyReaders` was [deleted later](bounded-rereads.md).
+
 **No rule changed.** The traces of 150 simulation seeds and the outputs of `scheduling_ablations` and `split_ablations` are byte for byte the same as before.
 
 **Cost:** about 1,100 more lines, mostly headers and constructors. `StragglerPolicy` still has separate rules for reads and attempts, and `LeaseTable` still exposes its maps to the policies.
