@@ -19,6 +19,7 @@ import upgrade_jobs
 from harness import REPOSITORY_DIRECTORY, TrainProcess, is_running, pause_processes, run_spotps, \
     wait_until
 from parquet_files import write_parquet_files
+from storage_server import StorageServer, make_environment
 
 FILE_COUNT = 12  # part-10 preceded part-2 in both releases.
 
@@ -63,6 +64,13 @@ def write_parquet(directory):
     write_parquet_files(*files)
 
 
+def write_long_gzip_file(path):
+    """Has over 4 MiB, so its rows are estimated from its start, where they are longer."""
+    path.write_bytes(gzip.compress("".join(
+        f"{index % 2} {index // 25}:1 # {'x' * (100 if index < 40_000 else 80)}\n"
+        for index in range(60_000)).encode(), 0))
+
+
 def train_model(arguments, model_directory):
     run_spotps("train", *upgrade_jobs.make_train_arguments(arguments), "--output", "out")
     Path("out/model").rename(model_directory)
@@ -74,6 +82,8 @@ def write_input(job_name, arguments):
     directory.mkdir()
     if job_name.startswith("parquet"):
         write_parquet(directory)
+    elif job_name.startswith("remote"):
+        write_long_gzip_file(directory / "clicks")
     elif job_name == "long-list":
         upgrade_jobs.write_long_list_input(directory)
     elif job_name == "long-gzip-list":
@@ -168,9 +178,11 @@ def interrupt_job(arguments, wait_for_progress):
     wait_until(lambda: not any(map(is_running, pids)), "the cluster has ended")
 
 
-def make_archive(release, job_name):
+def make_archive(release, job_name, storage):
     arguments = upgrade_jobs.describe_jobs(release)[job_name]
     write_input(job_name, arguments)
+    if job_name.startswith("remote"):
+        storage.put_object("/bucket/clicks", Path("input/clicks").read_bytes())
     interrupt_job(arguments, {"warm-start": wait_for_partial_load,
                               "long-list": TrainProcess.wait_for_commits,
                               "long-gzip-list": TrainProcess.wait_for_commits,
@@ -197,9 +209,10 @@ def main():
     release, *job_names = sys.argv[1:]
     assert release in run_spotps("--version").stdout
     for job_name in job_names or upgrade_jobs.describe_jobs(release):
-        with tempfile.TemporaryDirectory() as directory:
+        with tempfile.TemporaryDirectory() as directory, StorageServer() as storage:
             os.chdir(directory)
-            make_archive(release, job_name)
+            os.environ.update(make_environment(storage.url))
+            make_archive(release, job_name, storage)
 
 
 if __name__ == "__main__":

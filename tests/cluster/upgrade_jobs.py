@@ -21,6 +21,7 @@ RELEASES = ("0.1.0", "0.2.0")  # Their jobs are converted. Those of 0.3.0 open a
 INPUT_DIRECTORY = "/proc/self/cwd/input"
 INITIAL_MODEL_DIRECTORY = "/proc/self/cwd/initial"
 VALIDATION_PATH = f"{INPUT_DIRECTORY}/part-1.svm"
+REMOTE_INPUT = "s3://bucket/clicks"  # A job named "remote-" has its object in input/clicks.
 HELD_OUT_PATH = "/proc/self/cwd/held-out.svm"
 HELD_OUT_TABLE_PATH = "/proc/self/cwd/held-out.csv"
 IGNORED_USER_SCHEMA = b"\x1a\x04user"  # The InputSchema of --ignore-columns user.
@@ -106,6 +107,10 @@ def describe_jobs(release):
         jobs["long-gzip-list"] = jobs["long-list"]
         for order in ("time", "shuffle"):
             jobs[f"parquet-{order}"] = [*jobs["text"], "--order", order, "--unit-size", 2000]
+    if release in ("0.3.0", "0.4.0"):
+        for order in ("time", "shuffle"):
+            jobs[f"remote-{order}"] = ["--model", "integer", "--data", REMOTE_INPUT,
+                                       "--order", order]
     return {name: [*arguments, "--servers", 2, "--shards", 2, "--compute-time-ms", 30]
             for name, arguments in jobs.items()}
 
@@ -124,6 +129,8 @@ def make_train_arguments(job_arguments, worker_count=2):
 def encode_command_fingerprint(job_arguments, output_directory):
     """Returns JobSpec.command_fingerprint with its tag, as release 0.2.0 computes it."""
     texts = ["", f"{INPUT_DIRECTORY}/"] if "--data" in job_arguments else [""]
+    if REMOTE_INPUT in job_arguments:
+        texts[1] = REMOTE_INPUT
     if "--ignore-columns" in job_arguments:
         texts[0] = IGNORED_USER_SCHEMA
     texts += [f"{output_directory.resolve()}/",

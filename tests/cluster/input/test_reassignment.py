@@ -22,6 +22,8 @@ from test_splits import (MIB, compress_with_zstd, count_keys, get_read_ratio,  #
                          make_libsvm_text, server, start_job, wait_for_peak_memory)
 
 MAX_REASSIGNMENT_SECONDS = 10
+# A job that reads a seekable copy would otherwise end before its fault.
+PACED_TIME_ORDER = ["--order", "time", "--compute-time-ms", 20]
 FAILING_WORKER_SCRIPT = """
 import spotps
 with spotps.Worker() as worker:
@@ -148,7 +150,7 @@ def test_lost_reader_of_a_zstd_frame_on_a_shared_link_is_replaced_in_time(
     server.put_object("/bucket/clicks", compress_with_zstd(b"".join(
         f"{row % 2} {row}:1 # {generator.randbytes(200).hex()}{'x' * 1600}\n".encode()
         for row in range(400_000))))
-    train = start_job("--order", "time", "--unit-size", 1000)
+    train = start_job(*PACED_TIME_ORDER, "--unit-size", 1000)
     limit_total_rate(server, 4e6)
     workers = {f"worker-{index}": train.start_workers(
         1, "--name", f"worker-{index}", *worker_options)[0] for index in range(3)}
@@ -188,7 +190,7 @@ def check_commits_after_loss(storage_server, train, loss_fraction):
 def test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_loss(
         server, start_job):  # noqa: F811
     put_random_object(server, compress_with_zstd, 1_000_000)
-    check_commits_after_loss(server, start_job("--order", "time"), 0.4)
+    check_commits_after_loss(server, start_job(*PACED_TIME_ORDER), 0.4)
 
 
 def compress_in_short_frames(text):
@@ -202,18 +204,23 @@ def compress_in_short_frames(text):
 def test_takeover_within_a_file_on_a_shared_link_commits_in_time(
         server, start_job, compress):  # noqa: F811
     put_random_object(server, compress, 500_000)
-    check_commits_after_loss(server, start_job("--order", "time"), 0.2)
+    check_commits_after_loss(server, start_job(*PACED_TIME_ORDER), 0.2)
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-@pytest.mark.parametrize("file_count, row_count", [(8, 170_000), (12, 100_000)])
+@pytest.mark.parametrize("file_count, row_count, shares_output", [
+    (8, 170_000, True), (12, 100_000, True),
+    pytest.param(12, 100_000, False, marks=pytest.mark.xfail(
+        strict=False, raises=AssertionError,
+        reason="journal/bugs/takeover-slow-beside-later-files.md"))])
 def test_takeover_among_several_files_on_a_shared_link_commits_in_time(
-        server, start_job, file_count, row_count):  # noqa: F811
+        server, start_job, file_count, row_count, shares_output):  # noqa: F811
     put_random_object(server, compress_with_gzip, row_count)
     contents, _ = server.objects.pop("/bucket/clicks")
     for index in range(file_count):
         server.put_object(f"/bucket/clicks/{index}", contents)
-    check_commits_after_loss(server, start_job("--order", "time"), 0.03)
+    train = start_job(*PACED_TIME_ORDER, shares_output=shares_output)
+    check_commits_after_loss(server, train, 0.03)
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")

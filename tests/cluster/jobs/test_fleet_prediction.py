@@ -152,6 +152,18 @@ def test_bucket_has_no_predictions_until_the_upload_completes(cluster, directory
         assert is_equal and cluster.get_status()["phase"] == "exported"
 
 
+def test_long_compressed_file_is_scored_from_its_copy(cluster, directory, tmp_path, monkeypatch):
+    with StorageServer() as storage:
+        use_storage(storage, monkeypatch, tmp_path)
+        storage.put_object("/bucket/rows", gzip.compress(make_csv(250_000, seed=2).encode(), 0))
+        arguments = make_arguments(directory, data="s3://bucket/rows")
+        command = start_prediction(cluster, arguments, tmp_path / "out")
+        worker = cluster.start_worker()
+        command.wait_for_success()
+        assert "converted s3://" in command.read_log() and "its start" not in worker.read_log()
+        check_output(tmp_path / "out", arguments)
+
+
 @pytest.mark.parametrize("damage, error", [
     (lambda path: path.unlink(), "a committed part is missing"),
     (lambda path: path.write_text(""), f"lines; expected {ROW_COUNT}")], ids=["removed", "emptied"])

@@ -147,7 +147,7 @@ def test_job_of_several_epochs_admits_the_keys_of_its_release(extract_job, tmp_p
 
 # The archive of a "long-" job lacks the state of `train`; test_upgraded_input.py submits it.
 @pytest.mark.parametrize("job_name", [name for name in upgrade_jobs.describe_jobs("0.3.0")
-                                      if not name.startswith("long-")])
+                                      if not name.startswith(("long-", "remote-"))])
 def test_job_of_release_0_3_keeps_its_bits(extract_job, start_process, job_name):
     """The replicas replay their WALs from different checkpoints."""
     job = extract_job("0.3.0", job_name)

@@ -1,9 +1,11 @@
 """A job of an earlier release keeps its schema when its input is planned again."""
 
 import numpy as np
+import pytest
 
 import upgrade_jobs
 from harness import read_export, run_spotps, wait_until
+from storage_server import StorageServer, make_environment
 from test_upgraded_commands import extract_job, start_nodes  # noqa: F401
 
 
@@ -18,6 +20,19 @@ def test_lost_list_of_gzip_files_is_converted_with_the_schema_of_the_job(
     start_spotps("worker", *command[1:3], "--threads", 2)  # The first exits without the list.
     submitter.wait_for_success()
     assert read_export(tmp_path / "out" / "model") == read_export(tmp_path / "expected")
+
+
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("order", ["time", "shuffle"])
+def test_job_that_streamed_a_file_finishes_with_its_seekable_copy(
+        extract_job, tmp_path, release, order):  # noqa: F811
+    job = extract_job(release, f"remote-{order}")
+    with StorageServer() as storage:
+        storage.put_object("/bucket/clicks", (tmp_path / "input" / "clicks").read_bytes())
+        train = job.start_train(environment=make_environment(storage.url))
+        train.wait_for_success()
+    assert "converted s3://bucket/clicks" in train.read_log()
+    job.check_model()
 
 
 def test_job_with_a_further_column_finishes_with_another_output(
