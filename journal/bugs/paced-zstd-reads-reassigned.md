@@ -14,3 +14,5 @@ size, which hardly grew. No release had this bug.
 takes 8.7 s, 296 requests and no reassignment, against 6.7 s and 74 requests without pacing (one run each, on loaded cores).
 
 **Cost:** one more request for each paced pass.
+
+[Seekable copies](../bounded-rereads.md) have since replaced the pacing.

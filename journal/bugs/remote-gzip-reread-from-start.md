@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/cluster/input/test_reassignment.py::test_standby_replaces_the_reader_of_a_slow_zstd_frame_in_time`, `tests/cluster/input/test_reassignment.py::test_standby_replaces_the_reader_of_a_zstd_frame_on_a_shared_link_in_time` (with SPOTPS_LONG_TESTS=1), `tests/cluster/input/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd)
-- **Known issue:** Losing the reader of a long remote zstd frame stops the job while the frame is read again, if there is no second worker or its standby lags, as it does on a slower link or soon after its start.
+- **Test:** `tests/cluster/input/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail without a shared output), `tests/cluster/input/test_seekable_copies.py::test_lost_reader_is_replaced_without_the_file_and_the_copy_is_removed`
+- **Known issue:** A worker that cannot read `--output` decodes a long remote gzip or zstd file from its start, so a lost unit can stop the job for over 10 s. Put `--output` in a bucket or on a shared file system.
 
 A remote compressed file had no seek points, so the next reader decoded it from its first byte: 23 to 26 s for 55%
 of 7.8 GB. A reader now records a point every 64 MiB of text: the row, bad row and line counts, and the decompressor's
@@ -32,7 +32,7 @@ The standby has 16, so it gets the larger share while it lags. The next standby 
 In the test, ten commits followed the loss within 3.9 s with the default memory, and 4.6 s with 32 MiB (one run each). The reader does not
 wait for its standby, since one worker with a slow link would then delay a job without any fault.
 
-**Still open:** without a second worker the frame is read from its start, and a standby with a slower link must first read the rest.
+**Open in 0.4.0:** without a second worker the frame is read from its start, and a standby with a slower link must first read the rest.
 In the first case only the lost process had the decoder's state, which libzstd cannot export.
 In the second, the reader would have to wait for its standby, so that one slow worker would set the job's speed.
 A kill at 20% of 106 MB on a shared link of 6 MB/s, seconds after the standby's start, stopped commits for 2.9, 4.7, 10.7 and 15.1 s.
@@ -44,3 +44,7 @@ The gzip test's first object had 21 MB of text, less than one interval; it now h
 decoder on the standby. A job that a shared link limits takes longer by that factor. A compressed file of 32 MiB or more starts with a
 prefetch of 4 MiB, which costs gzip one round trip, and zstd [about as much](paced-zstd-reads-reassigned.md).
 A gzip hint of some tens of KB passes twice through the coordinator for each 64 MiB of text.
+
+**Since 0.5.0:** [Seekable copies](../bounded-rereads.md) replace all of the above, for gzip and zstd, with any number of workers.
+
+**Still open:** a worker that cannot read the copy, or a job without room for it, decodes from the start. For gzip that is worse than in 0.4.0.

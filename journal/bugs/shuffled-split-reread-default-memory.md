@@ -1,18 +1,17 @@
 # A killed worker's shuffled unit waits for a whole new split
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/unit/data/estimated_files_test.cc`: `AReaderResumesAtASeekPointWithTheSameRowsAndErrors`; `tests/cluster/input/test_reassignment.py::test_lost_shuffled_unit_of_a_long_object_starts_in_time` (expected to fail for zstd, and for ten commits with gzip)
-- **Known issue:** With several GB of shuffled remote zstd or gzip, a lost worker's units can start again after more than 10 s, and stop the job until then.
+- **Test:** `tests/cluster/input/test_reassignment.py::test_lost_shuffled_unit_of_a_long_object_starts_in_time`
 
 A shuffled unit has blocks from up to 256 ranges, and each range of a compressed file cost that file's prefix.
 Reading [only the urgent units](aborted-run-prepared-last.md) took the original script's wait from about 17 s to
 14.2 s. The scan of a split now reports the [seek points](remote-gzip-reread-from-start.md) before its ranges, and
 the next reader skips the text between them. The original script's wait is 5.7 s, in one run.
 
-Still open, from reading: a zstd frame has no seek points inside it, and a hint omits points beyond 1 MiB, which
+Open in 0.4.0, from reading: a zstd frame has no seek points inside it, and a hint omits points beyond 1 MiB, which
 the 256 stripes of input that is sorted by label can exceed.
 
 A standby, as in time order, would have to scan and hold each such split at the same time as its reader, since a unit's
@@ -30,3 +29,6 @@ overloaded machine), so it was not kept. A unit has up to 256 blocks, spread eve
 so a full-sized unit needs nearly all of the split's text. A bound would take smaller splits, which changes the order of rows, or that standby.
 
 **Cost:** see that fix.
+
+**Fix, since 0.5.0:** [Seekable copies](../bounded-rereads.md) replace the seek points. Every shuffled file of over 4 MiB has one, so an urgent unit reads only its own blocks.
+A worker that cannot read it has [the remaining problem](remote-gzip-reread-from-start.md).

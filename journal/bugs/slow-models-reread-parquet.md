@@ -20,3 +20,5 @@ decode only whole, and a worker has no port on which to pass them to another. So
 | Six workers, row groups of 4,000 rows | 1.8 | 4.1 s |
 
 Leaving the other workers idle is worse than the repeated reads, so the parts stay.
+
+The night of `dcn`, with 12 row groups for each worker, downloads [about 1.5 times its input](../bounded-rereads.md#parquet-under-the-deep-model).

@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the last fixes
-- **Test:** `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail for small files); `test_several_zstd_frames_on_a_shared_link_take_under_twice_their_transfer_time` (likewise); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
-- **Known issue:** If the workers share a link of about 6 MB/s and read several compressed files in time order, commits can stop for about 20 s with files below 32 MiB, and files that are each one long zstd frame can take over twice as long as in 0.3.0.
+- **Test:** `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail for streamed files); `test_several_zstd_frames_on_a_shared_link_take_under_twice_their_transfer_time` (likewise); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
+- **Known issue:** If the workers read their input over a shared link of about 6 MB/s, commits can stop for over 10 s.
 
 Three workers read eight gzip files of 41 MB. Commits stopped for 15 and 26 s after a kill, and for 26 and 30 s without one, as in 0.3.0. With one file they stop for 2 s.
 
@@ -26,10 +26,14 @@ Each figure is one run, without a fault and with a kill. Runs were stopped after
 
 A single file's reader with 2 MB/s is replaced within about 2 s of the arrival of faster workers, before and after the fix.
 
-**Still open:**
+**Open in 0.4.0:**
 
 - A file below 32 MiB is not paced, so all requests end late and together, and shorter runs cannot help. With twelve files of 24 MB, the first commit took 31 s, and commits later stopped for 22 s.
 - Eight zstd frames of 42 MB reach 55% in 110 s, with at most 7.4 s between commits; before this fix they reached 31% and 35%. 0.3.0 took 84 s, of which the first 52 s had no commit.
   The probable cause is that standbys and further readers each download a frame from its start.
 
 **Cost:** more commits on a slow link, and for about 10 s after an outage of the store. Moves on a slow shared link still count as reassignments.
+
+**Since 0.5.0:** [Seekable copies](../bounded-rereads.md) replace the pacing and the short runs. Fewer than 64 equal files are all converted, and each is downloaded once.
+
+**Still open:** the tests pass because their copies are not behind the slow link. Where the workers do read over it, all requests end late and together, now also for files of over 32 MiB.

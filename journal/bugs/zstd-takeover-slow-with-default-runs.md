@@ -29,3 +29,5 @@ Ending a run at each such point measured the same, but two readers would then cu
 
 **Cost:** more commits for such input. Until some read has finished, a reader whose own link is slow is replaced only below about 0.6 MB/s,
 because a second read is what harms a shared link.
+
+[Seekable copies](../bounded-rereads.md) have since replaced this fix.

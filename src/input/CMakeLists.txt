@@ -1,1 +1,1 @@
-spotps_add_library(input spotps_data spotps_protocol)
+spotps_add_library(input spotps_data)

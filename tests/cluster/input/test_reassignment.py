@@ -93,11 +93,15 @@ def check_takeover(storage_server, train, lose_reader):
     assert time.monotonic() < available_time - 1
 
 
-@pytest.mark.parametrize("compress", [compress_with_gzip, compress_with_zstd])
+@pytest.mark.parametrize("compress, shares_output", [
+    (compress_with_gzip, True), (compress_with_zstd, True),
+    pytest.param(compress_with_gzip, False, marks=pytest.mark.xfail(
+        strict=True, raises=AssertionError,
+        reason="journal/bugs/remote-gzip-reread-from-start.md"))])
 def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # noqa: F811
-                                                          compress):
+                                                          compress, shares_output):
     rows = put_long_object(server, compress, 25)
-    train = start_job("--order", "time", "--compute-time-ms", 20)
+    train = start_job("--order", "time", "--compute-time-ms", 20, shares_output=shares_output)
     (reader,) = train.start_workers(1)
     train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
     check_takeover(server, train, lambda: (reader.kill(), train.start_workers(1)))
