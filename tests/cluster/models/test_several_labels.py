@@ -3,6 +3,7 @@
 import gzip
 import json
 import pickle
+import re
 
 import numpy as np
 import pytest
@@ -19,6 +20,8 @@ LABELS = ["click", "conversion"]
 LABEL_OPTION = ["--label-column", "click,conversion"]
 NETWORK = ["--model", "dcn", "--embedding-dimension", 8, "--cross-layers", 1, "--cross-rank", 8,
            "--hidden-units", "32,16"]
+SLOW_JOB = ["--workers=1", "--servers=2", "--coordinator-count=1", "--unit-size=100",
+            "--compute-time-ms=300"]
 
 
 class Log:
@@ -88,6 +91,14 @@ def test_row_of_empty_cells_is_skipped_but_not_a_row_without_labels(tmp_path):
     path.write_text("a,b,x\n1,,p\n,,\n,,q\n\\N,true,r\n")
     np.testing.assert_array_equal(read_labels(path, label_column="a,b")[0],
                                   [[1, np.nan], [np.nan, np.nan], [np.nan, 1]])
+
+
+def test_sampling_rate_weighs_only_rows_whose_first_label_is_0(tmp_path):
+    path = tmp_path / "rows.csv"
+    path.write_text("a,b,x\n1,0,p\n0,1,q\n,0,r\n")
+    run_spotps("convert", "--data", path, "--label-column=a,b", "--negative-sampling-rate=0.25",
+               "--output", tmp_path / "rows.bin")
+    assert next(spotps.read_examples(tmp_path / "rows.bin")).weights.tolist() == [1, 4, 1]
 
 
 def test_name_with_a_comma_is_one_label(tmp_path):
@@ -222,12 +233,19 @@ def test_gate_rejects_a_fault_of_the_second_label(first_night, tmp_path, fault, 
 
 def test_metrics_name_each_label(start_train, tmp_path):
     train = start_train(*NETWORK, *LABEL_OPTION, "--data", Log(5000, 1).write(tmp_path / "a.csv"),
-                        "--workers=1", "--servers=2", "--coordinator-count=1", "--unit-size=100",
-                        "--compute-time-ms=300")
+                        *SLOW_JOB)
     url = read_dashboard_url(train)
     series = 'spotps_auc{rows="recent",label_index="1",label="conversion"}'
     assert 0 < wait_until(lambda: fetch_metrics(url).get(series)) < 1
     assert train.get_status()["label_names"] == LABELS
+
+
+def test_dashboard_has_a_figure_for_each_label(start_train, page, tmp_path):
+    train = start_train(*NETWORK, *LABEL_OPTION, "--data", Log(5000, 1).write(tmp_path / "a.csv"),
+                        *SLOW_JOB)
+    page.browser.get(read_dashboard_url(train))
+    wait_until(lambda: any(re.fullmatch(r"Log-loss of conversion0\.\d+AUC 0\..*", text)
+                           for text in page.select("#figures section")))
 
 
 def run_counting_job(tmp_path, name, log, init_model=None):
