@@ -49,7 +49,7 @@ class BatchBuilder {
     }
   }
 
-  void finish_row(float label, float weight = 1) {
+  [[gnu::always_inline]] void finish_row(float label, float weight = 1) {
     if (weight != 1) {
       weights_.resize(labels_.size(), 1);
       weights_.push_back(weight);

@@ -168,8 +168,9 @@ FeatureEncoder::FeatureEncoder(const pb::InputSchema& schema, std::vector<Column
       reading_version_(schema.reading_version()),
       list_separator_(get_list_separator(schema)),
       has_decimal_comma_(schema.decimal_separator() == ","),
-      labels_(label_type == pb::LABEL_IGNORED ? 1 : count_labels(schema)),
       crossed_features_(columns_.size()) {
+  if (label_type != pb::LABEL_IGNORED && count_labels(schema) > 1)
+    all_labels_.resize(count_labels(schema));
   for (size_t index = 0; index < columns_.size(); ++index) {
     Column& column = columns_[index];
     if (label_type == pb::LABEL_IGNORED && !column.is_feature()) column.type = ColumnType::kIgnored;
@@ -228,8 +229,9 @@ Cell FeatureEncoder::convert_decimal(size_t column_index, const Cell& cell) cons
 }
 
 void FeatureEncoder::start_row() {
-  labels_.front() = NAN;
-  if (labels_.size() > 1) std::ranges::fill(labels_, NAN);
+  label_ = NAN;
+  if (!all_labels_.empty()) [[unlikely]]
+    std::ranges::fill(all_labels_, NAN);
   weight_.reset();
   for (const Cross& cross : crosses_) {
     for (const size_t index : cross.column_indexes) crossed_features_[index].clear();
@@ -244,15 +246,27 @@ Status FeatureEncoder::add_cell(size_t column_index, const Cell& cell, BatchBuil
 }
 
 [[gnu::noinline]] Status FeatureEncoder::finish_row(BatchBuilder& builder) {
-  if (std::isnan(labels_.front()) && labels_.size() == 1 && label_type_ != pb::LABEL_IGNORED)
-    return make_label_error("", label_type_);
+  if (std::isnan(label_) && all_labels_.empty()) {
+    if (label_type_ != pb::LABEL_IGNORED) return make_label_error("", label_type_);
+    label_ = 0;
+  }
   if (!weight_ && has_weight_column_) {
     return make_number_error(*std::ranges::find(columns_, ColumnType::kWeight, &Column::type), "",
                              has_decimal_comma_);
   }
   for (const Cross& cross : crosses_) RETURN_IF_ERROR(add_cross(cross, builder));
-  builder.finish_row(labels_, weight_.value_or(1));
+  if (all_labels_.empty()) [[likely]] {
+    builder.finish_row(label_, weight_.value_or(1));
+  } else {
+    all_labels_.front() = label_;
+    builder.finish_row(all_labels_, weight_.value_or(1));
+  }
   return {};
+}
+
+[[gnu::noinline]] bool FeatureEncoder::lacks_all_labels() const {
+  return std::isnan(label_) &&
+         std::ranges::all_of(all_labels_, [](float label) { return std::isnan(label); });
 }
 
 // visit_cells passes each cell to its argument until that returns false. Returns the cell count.
@@ -293,7 +307,7 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
                                                      BatchBuilder& builder, Status& error) {
   const Column& column = columns_[column_index];
   if (column.type == ColumnType::kLabel && (cell == "0" || cell == "1")) {
-    labels_.front() = cell.front() - '0';
+    label_ = cell.front() - '0';
   } else if (column.type == ColumnType::kCategorical && has_single_keys(column_index) &&
              !column.has_value_checks()) {
     const std::string_view text = get_category_text(column, cell, reading_version_);
@@ -322,9 +336,7 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
   const auto visit_cells = [&](auto visit_cell) { visit_parts(row, separator, visit_cell); };
   const Result<size_t> cell_count = add_text_cells(visit_cells, builder);
   // The parser skips a row of empty cells, which several labels would make valid.
-  const bool may_be_empty = labels_.size() > 1 && std::ranges::all_of(labels_, [](float label) {
-                              return std::isnan(label);
-                            });
+  const bool may_be_empty = !all_labels_.empty() && lacks_all_labels();
   if (cell_count.ok() && *cell_count == columns_.size() && !may_be_empty &&
       finish_row(builder).ok())
     return true;
@@ -402,7 +414,7 @@ void FeatureEncoder::add_features(size_t column_index, std::span<const Feature> 
     if (column.type == ColumnType::kWeight) {
       weight_ = value;
     } else {
-      labels_[column.type == ColumnType::kLabel ? 0 : column.field_index] = value;
+      (column.type == ColumnType::kLabel ? label_ : all_labels_[column.field_index]) = value;
     }
   }
 }
@@ -473,10 +485,10 @@ Status FeatureEncoder::encode_number_text(const Column& column, std::string_view
 
 Status FeatureEncoder::encode_label_text(const Column& column, std::string_view text,
                                          std::vector<Feature>& features) const {
-  if (labels_.size() > 1 && is_missing_label(text)) return {};
+  if (!all_labels_.empty() && is_missing_label(text)) return {};
   const Result<float> label = parse_label(text, label_type_);
   if (label.ok()) features.push_back({0, *label});
-  if (label.ok() || labels_.size() == 1) return label.status();
+  if (label.ok() || all_labels_.empty()) return label.status();
   return make_error(ErrorCode::kInvalidArgument, "column {}: {}", quote_text(column.name),
                     label.status().message());
 }

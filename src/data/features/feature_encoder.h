@@ -99,6 +99,7 @@ class FeatureEncoder {
   Result<size_t> add_text_cells(CellSource visit_cells, BatchBuilder& builder);
   bool add_text_cell(size_t column_index, std::string_view cell, BatchBuilder& builder,
                      Status& error);
+  bool lacks_all_labels() const;
   void resolve_crosses(const pb::InputSchema& schema);
   uint64_t make_category_key(const Column& column, std::string_view text) const;
   Status encode_text(const Column& column, std::string_view text,
@@ -123,7 +124,10 @@ class FeatureEncoder {
   bool has_weight_column_ = false;
 
   // The current row.
-  std::vector<float> labels_;  // NaN until a cell sets it.
+  // A label is NaN until a cell sets it. all_labels_ is empty unless there are several, and gets
+  // label_ at the row's end.
+  float label_ = 0;
+  std::vector<float> all_labels_;
   std::optional<float> weight_;
   std::vector<std::vector<Feature>> crossed_features_;  // By column index.
   std::vector<Feature> features_;
