@@ -98,6 +98,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The end of a job, and predicted clicks](job-end-and-calibration.md)
 - [The quality gate](quality-gate.md)
 - [One evaluation path](one-evaluation-path.md)
+- [Several labels, sequences and mean pooling](several-labels-and-sequences.md)
 - [A blind check of the default model quality](blind-quality-check.md)
 - [Deep models under delay](dense-optimizer.md)
 - [Validation and module state in custom jobs](custom-jobs.md)

@@ -3,6 +3,7 @@
 import argparse
 import sys
 from pathlib import Path
+from typing import Any
 
 import torch
 from torch.nn.functional import binary_cross_entropy_with_logits
@@ -11,6 +12,8 @@ import spotps
 import spotps.torch
 
 DIMENSION = 8
+# Items are learned through products of two rows, which the defaults would grow too slowly.
+ITEM_OPTIONS: dict[str, Any] = {"initial_stddev": 0.3, "learning_rate": 0.3}
 
 
 class Towers(torch.nn.Module):
@@ -36,10 +39,9 @@ class Ranker(torch.nn.Module):
 
     def __init__(self) -> None:
         super().__init__()
-        self.item = spotps.torch.FieldEmbedding("items", DIMENSION, fields=["item"],
-                                                initial_stddev=0.3)
+        self.item = spotps.torch.FieldEmbedding("items", DIMENSION, fields=["item"], **ITEM_OPTIONS)
         self.history = spotps.torch.SequenceEmbedding("items", DIMENSION, field="history",
-                                                      initial_stddev=0.3)
+                                                      **ITEM_OPTIONS)
         self.context = spotps.torch.FieldEmbedding("context", DIMENSION, fields=["tags", "country"])
         self.towers = spotps.torch.Dense("towers", Towers())
 

@@ -38,13 +38,16 @@ def test_tutorial_serves_both_models_after_two_nights(tmp_path, start_process, m
                     for script in training_scripts]:
         process.wait_for_success(300)
 
+    click_losses = {}
     for name in ("dcn", "ranker"):
         labels = json.loads((directory / name / "2" / "report.json").read_text())[
             "validation_labels"]
         assert list(labels) == ["click", "conversion"]
-        # Without the history, the planted probabilities of a click have an AUC below 0.6.
+        # Without the history, dcn has an AUC of 0.58 for clicks.
         assert labels["click"]["auc"] > 0.72 and labels["conversion"]["auc"] > 0.68
         assert all("init_model_loss" in figures for figures in labels.values())
+        click_losses[name] = labels["click"]["log_loss"]
+    assert click_losses["ranker"] < click_losses["dcn"]  # Only it sees the order.
     lines = (directory / "scores.tsv").read_text().splitlines()
     assert len(lines) == 10_000 and re.fullmatch(r"heldout-2-0\t0\.\d+\t0\.\d+", lines[0])
 
