@@ -53,6 +53,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Zones and three replicas](zones.md)
 - [Replicas in proportion to CPU speed](server-speeds.md)
 - [Placement by measured capacity](degraded-servers.md)
+- [One score for each server, and the loss of a zone](server-scores.md)
 - [Admission instead of eviction](admission.md)
 - [Incremental checkpoints](incremental-checkpoints.md)
 - [Narrow rows](narrow-rows.md)

@@ -161,7 +161,6 @@ void ActiveCoordinator::tick() {
   workers_.tick();
   commits_.seal_complete_job();
   standbys_.tick();
-  update_log_score();
   update_meters();
   update_events();
   max_worker_count_ = std::max(max_worker_count_, workers_.get_session_count());
@@ -173,16 +172,6 @@ void ActiveCoordinator::tick() {
     connected_time_ = context_.get_running_time();
     connected_worker_count_ = workers_.get_session_count();
   }
-}
-
-void ActiveCoordinator::update_log_score() {
-  const base::Duration interval = context_.options.scheduler.tick_interval;
-  const bool was_overdue =
-      std::exchange(is_write_overdue_, !log_.check_progress(rpc::kLateHeartbeatDelay).ok());
-  log_score_ += !is_write_overdue_ ? -interval / 10
-                : was_overdue      ? interval
-                                   : rpc::kLateHeartbeatDelay;
-  log_score_ = std::clamp<base::Duration>(log_score_, {}, 2 * rpc::kNodeTimeout);
 }
 
 void ActiveCoordinator::update_meters() {
@@ -262,8 +251,6 @@ bool ActiveCoordinator::has_lost_workers_to_standby() const {
 // A late log makes healthy servers look slow, so this coordinator must resign before it evicts
 // them.
 bool ActiveCoordinator::is_late_for_standbys() const {
-  // A store that is slow for every coordinator leaves the replies to the standbys punctual.
-  if (log_score_ >= rpc::kNodeTimeout && standbys_.have_all_had_late_replies()) return true;
   const ShareController& shares = replicas_->get_shares();
   if (!log_.is_job_open() || !shares.are_most_irregular()) {
     return standbys_.count_late_reports(rpc::kNodeTimeout) >=

@@ -60,7 +60,6 @@ class ActiveCoordinator {
   void dispatch_validation_message(net::ConnectionId connection, const pb::Message& message);
   void manage_replicas();
   pb::JobStatus make_cluster_status() const;
-  void update_log_score();
   void update_meters();
   void update_events();
   bool is_isolated() const;
@@ -80,8 +79,6 @@ class ActiveCoordinator {
   base::TimePoint connected_time_;
   size_t connected_worker_count_ = 0;  // At connected_time_.
   size_t max_worker_count_ = 0;
-  base::Duration log_score_{};  // The time that the job has recently lost to overdue log writes.
-  bool is_write_overdue_ = false;
 };
 
 }  // namespace spotps::coordinator

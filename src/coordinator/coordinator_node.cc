@@ -102,7 +102,7 @@ bool CoordinatorNode::Implementation::confirm_cluster(net::ConnectionId connecti
 void CoordinatorNode::Implementation::handle_close(net::ConnectionId connection,
                                                    const Status& /*reason*/) {
   if (active_) active_->handle_close(connection);
-  if (monitor_ && monitor_->is_leader_connection(connection)) monitor_->handle_close();
+  if (monitor_ && monitor_->owns_connection(connection)) monitor_->handle_close(connection);
 }
 
 void CoordinatorNode::Implementation::tick() {
@@ -155,8 +155,9 @@ void CoordinatorNode::Implementation::handle_batch_durable() {
 
 void CoordinatorNode::Implementation::handle_standby_message(net::ConnectionId connection,
                                                              const pb::Message& message) {
-  if (monitor_ && monitor_->is_leader_connection(connection)) {
-    if (message.has_coordinator_ping()) monitor_->handle_ping_reply(message.coordinator_ping());
+  if (monitor_ && monitor_->owns_connection(connection)) {
+    if (message.has_coordinator_ping())
+      monitor_->handle_ping_reply(connection, message.coordinator_ping());
     return;
   }
   if (context_.transport.get_queued_bytes(connection) > context_.options.max_queued_bytes) {

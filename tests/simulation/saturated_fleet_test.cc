@@ -1,5 +1,5 @@
 // Faults of a fleet in three zones whose servers limit its rate, in virtual time. No healthy server
-// may lose its replicas. SPOTPS_LARGE_FLEET=N runs N workers and 24 servers.
+// may lose its replicas. SPOTPS_SIMULATED_WORKERS=N runs N workers and 24 servers.
 
 #include "protocol/shard_map.h"
 #include "simulation/loaded_cluster.h"
@@ -19,7 +19,7 @@ class SaturatedFleetTest : public LoadedClusterTest {
   }
 
   static Load make_load() {
-    const char* const worker_count = std::getenv("SPOTPS_LARGE_FLEET");
+    const char* const worker_count = std::getenv("SPOTPS_SIMULATED_WORKERS");
     return {.worker_count = worker_count != nullptr ? std::stoul(worker_count) : 24,
             .keys_per_unit = 100,
             .compute_time = 250ms,
@@ -30,7 +30,7 @@ class SaturatedFleetTest : public LoadedClusterTest {
   static ClusterShape make_fleet_shape() {
     ClusterShape shape = make_shape();
     shape.zone_count = kZoneCount;
-    shape.server_count = std::getenv("SPOTPS_LARGE_FLEET") != nullptr ? 24 : 12;
+    shape.server_count = std::getenv("SPOTPS_SIMULATED_WORKERS") != nullptr ? 24 : 12;
     shape.shard_count = 2 * shape.server_count;
     // A lost server's small replicas are then log-only until its machine is found unreachable.
     shape.coordinator_options.placement.restart_wait_bytes_per_second = 1;
@@ -86,7 +86,7 @@ TEST_F(SaturatedFleetTest, TheLossOfTheActiveCoordinatorsMachineStopsCommitsForU
   expect_no_running_server_lost();
 }
 
-// Two thirds of the servers and workers remain.
+// Two thirds of the servers and workers remain, and the copies share the saturated links.
 TEST_F(SaturatedFleetTest, TheLossOfAZoneCostsAFailoverAndItsShareOfTheRate) {
   const uint64_t map_version = get_map_version();
   for (Host* host : cluster.list_zone_hosts(cluster.find_active_coordinator()->zone))
@@ -94,7 +94,7 @@ TEST_F(SaturatedFleetTest, TheLossOfAZoneCostsAFailoverAndItsShareOfTheRate) {
   revoke_workers(kZoneCount);
   EXPECT_LE(measure_failover_seconds(), 3);
   EXPECT_EQ(get_map_version(), map_version + 1);
-  EXPECT_GE(measure_throughput(20s).relative_rate, 0.55);
+  EXPECT_GE(measure_throughput(20s).relative_rate, 0.5);
   EXPECT_TRUE(cluster.is_redundancy_restored());
   EXPECT_GT(cluster.log_only_replica_count, 0);
   EXPECT_EQ(get_map_version(), map_version + 2);

@@ -96,12 +96,17 @@ std::set<uint64_t> LeaderMonitor::list_searching_servers() const {
   return nonces;
 }
 
-void LeaderMonitor::handle_ping_reply(const pb::CoordinatorPing& reply) {
+void LeaderMonitor::handle_ping_reply(net::ConnectionId connection,
+                                      const pb::CoordinatorPing& reply) {
+  if (connection != connection_) return comparison_.handle_reply();
   has_connection_replied_ = true;
   refusal_time_.reset();
   if (reply.is_active()) {
     has_leader_replied_ = true;
-    if (reply.is_busy()) late_duration_ = {};
+    if (reply.is_busy()) {
+      late_duration_ = {};
+      comparison_.forget_leader_delays();
+    }
     last_reply_time_ = context_.get_running_time();
     detector_.record_heartbeat(last_reply_time_);
   } else if (reply.term() == term_.term()) {
@@ -110,7 +115,8 @@ void LeaderMonitor::handle_ping_reply(const pb::CoordinatorPing& reply) {
   }
 }
 
-void LeaderMonitor::handle_close() {
+void LeaderMonitor::handle_close(net::ConnectionId connection) {
+  if (connection != connection_) return comparison_.handle_close();
   connection_ = 0;
   if (has_connection_replied_) {
     connect();
@@ -133,6 +139,7 @@ void LeaderMonitor::tick() {
   late_duration_ = std::clamp<base::Duration>(late_duration_ + (is_late ? interval : -interval / 4),
                                               {}, 2 * rpc::kNodeTimeout);
   if (!has_recent_read()) late_duration_ = {};  // This coordinator may be the one that is cut off.
+  comparison_.send_ping(term_.coordinator_address(), is_late);
   ping_time_ = context_.get_running_time();
   pb::Message message;
   auto& ping = *message.mutable_coordinator_ping();
@@ -140,7 +147,9 @@ void LeaderMonitor::tick() {
   ping.set_address(context_.options.address);
   ping.set_disk_error(context_.options.get_disk_error());
   ping.set_lacks_voter(!context_.options.is_member_voting());
-  ping.set_late_ms(late_duration_ / std::chrono::milliseconds(1));
+  const base::Duration min_late_duration =
+      comparison_.is_leader_worse() ? rpc::kNodeTimeout : base::Duration::zero();
+  ping.set_late_ms(std::max(late_duration_, min_late_duration) / std::chrono::milliseconds(1));
   count_redirects(ping);
   protocol::send_message(context_.transport, connection_, message);
 }
@@ -162,7 +171,7 @@ bool LeaderMonitor::has_recent_read() const {
 }
 
 void LeaderMonitor::connect() {
-  disconnect();
+  if (connection_ != 0) context_.transport.close(connection_);
   connection_ =
       context_.transport.connect(term_.coordinator_address(), net::PeerRole::kCoordinator);
   connect_time_ = context_.get_running_time();
@@ -171,6 +180,7 @@ void LeaderMonitor::connect() {
 
 void LeaderMonitor::disconnect() {
   if (connection_ != 0) context_.transport.close(std::exchange(connection_, 0));
+  comparison_.reset();
 }
 
 // A peer that reaches the leader comes here once; one that cannot keeps returning.

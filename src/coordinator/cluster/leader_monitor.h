@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "coordinator/cluster/ping_comparison.h"
 #include "coordinator/coordinator_context.h"
 #include "coordinator/log/log_cache.h"
 #include "protocol/messages.pb.h"
@@ -30,11 +31,12 @@ class LeaderMonitor {
   // Returns the process nonces of the servers that have sent a hello during the leader's silence.
   std::set<uint64_t> list_searching_servers() const;
 
-  bool is_leader_connection(net::ConnectionId connection) const {
-    return connection == connection_;
+  bool owns_connection(net::ConnectionId connection) const {
+    return connection == connection_ || comparison_.owns_connection(connection);
   }
-  void handle_ping_reply(const pb::CoordinatorPing& reply);
-  void handle_close();
+  // Both require owns_connection(connection).
+  void handle_ping_reply(net::ConnectionId connection, const pb::CoordinatorPing& reply);
+  void handle_close(net::ConnectionId connection);
   void tick();
   void disconnect();
 
@@ -56,6 +58,7 @@ class LeaderMonitor {
   pb::TermStarted term_;
   rpc::FailureDetector detector_;   // Its heartbeats are ping replies and writes to the store.
   base::Duration late_duration_{};  // The recent time for which ping replies were overdue.
+  PingComparison comparison_{context_};
 
   net::ConnectionId connection_ = 0;
   base::TimePoint connect_time_;

@@ -5,11 +5,9 @@
 namespace spotps::coordinator {
 
 void StandbySessions::handle_ping(net::ConnectionId connection, const pb::CoordinatorPing& ping) {
-  Standby& standby = standbys_[connection];
-  standby.ping = ping;
-  standby.ping_time = context_.get_running_time();
-  if (ping.term() == term_ && ping.late_ms() > 0)
-    standby.late_until = standby.ping_time + rpc::kMaxTimeoutExtension;
+  // A PingComparison's. Its sender follows another leader, so this one has been deposed.
+  if (ping.term() == 0) return;
+  standbys_[connection] = {.ping = ping, .ping_time = context_.get_running_time()};
   if (ping.disk_error().empty()) {
     disk_errors_by_address_.erase(ping.address());
   } else {
@@ -85,12 +83,6 @@ size_t StandbySessions::count_late_reports(base::Duration min_duration) const {
     const pb::CoordinatorPing& ping = entry.second.ping;
     return ping.term() == term_ && std::chrono::milliseconds(ping.late_ms()) >= min_duration;
   });
-}
-
-bool StandbySessions::have_all_had_late_replies() const {
-  return std::ranges::count_if(standbys_, [&](const auto& entry) {
-           return context_.get_running_time() < entry.second.late_until;
-         }) >= std::max<int64_t>(std::ssize(standbys_), 2);
 }
 
 void StandbySessions::fill_status(pb::JobStatus& status) const {

@@ -39,9 +39,6 @@ class StandbySessions {
   // Counts the standbys whose CoordinatorPing::late_ms is at least min_duration.
   size_t count_late_reports(base::Duration min_duration) const;
 
-  // Returns whether there are two standbys, and each has recently had a late reply.
-  bool have_all_had_late_replies() const;
-
   // Sets coordinator_disk_errors, for this coordinator too.
   void fill_status(pb::JobStatus& status) const;
 
@@ -53,7 +50,6 @@ class StandbySessions {
   struct Standby {
     pb::CoordinatorPing ping;
     base::TimePoint ping_time;
-    base::TimePoint late_until;  // A while after the last ping with a late_ms.
   };
 
   void measure_load();
