@@ -40,6 +40,7 @@ ApplyRound::ApplyRound(const RetainedLog& log, const StagedUpdates& staged,
       shard_bytes_ += stages.front().stage->byte_count / stages.front().stage->shards.size();
     }
   }
+  end_prefix_ = make_prefix(log.get_entry(end_position_.index));
 }
 
 void ApplyRound::add_to_sweep(size_t shard, table::Sweep& sweep) {

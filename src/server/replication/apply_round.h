@@ -11,6 +11,10 @@
 
 namespace spotps::server {
 
+inline AppliedPrefix make_prefix(const LogEntry& entry) {
+  return {entry.position.index, entry.min_clock, entry.progress};
+}
+
 // Returns whether every commit of batch has a staged slice for each of shards, which are ascending.
 bool can_apply_batch(const LogEntry& batch, const StagedUpdates& staged,
                      std::span<const protocol::ShardId> shards);
@@ -37,6 +41,7 @@ class ApplyRound final : public SweepTask {
 
   // Thread-safe.
   void add_to_sweep(size_t shard, table::Sweep& sweep) override;
+  std::optional<AppliedPrefix> get_end_prefix() const override { return end_prefix_; }
 
  private:
   struct Commit {
@@ -54,6 +59,7 @@ class ApplyRound final : public SweepTask {
   const int64_t start_window_number_;
   std::vector<Batch> batches_;
   protocol::LogPosition end_position_;
+  AppliedPrefix end_prefix_;
   uint64_t shard_bytes_ = 0;
   absl::btree_map<SegmentNumber, protocol::LogIndex> segments_;
 };

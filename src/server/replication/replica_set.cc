@@ -352,6 +352,8 @@ void ReplicaSet::start_sweeps() {
   }
   // Half of the threads stay free for pulls, unless the previous sweeps are still running.
   for (size_t count = 0; 2 * count < pool.thread_count; ++count) submit_next_sweep(sweeps);
+  // The reads of a job with windows overtake updates, so they would miss the deferred ones.
+  if (schema_->has_windowed_table()) return;
   const uint64_t table_bytes = pool_->get_used_bytes() / replicas_.size();
   max_deferred_bytes_ =
       std::min(std::max(table_bytes / kTableBytesPerDeferredByte, kMinDeferredBytes),

@@ -39,27 +39,46 @@ bool ShardExecutor::has_runnable_work() const {
 
 void ShardExecutor::run_queued_tasks() {
   std::unique_lock lock(mutex_);
+  is_run_requested_ = true;
   if (is_running_) return;
-  for (int pass_count = 0; has_runnable_work(); ++pass_count) {
+  for (int pass_count = 0; !overtaking_reads_.empty() || has_runnable_work(); ++pass_count) {
     if (pass_count == kMaxPassCount) {
       lock.unlock();
       return schedule_queued_tasks();
     }
-    if (windowed_rows_ && windowed_operations_.empty()) {
-      rows_->attach_tables(std::move(windowed_rows_));
-      sweep_.stop_deferring();
-    }
-    is_running_ = true;
-    running_entries_.swap(queued_entries_);
-    lock.unlock();
-    run_entries();
-    lock.lock();
-    queued_entries_.insert(queued_entries_.begin(),
-                           std::make_move_iterator(running_entries_.begin()),
-                           std::make_move_iterator(running_entries_.end()));
-    running_entries_.clear();
-    is_running_ = false;
+    if (!overtaking_reads_.empty()) run_pass(overtaking_reads_, lock);
+    if (has_runnable_work()) run_pass(queued_entries_, lock);
   }
+}
+
+void ShardExecutor::run_overtaking_read(std::shared_ptr<SweepTask> task, size_t part_index) {
+  std::unique_lock lock(mutex_);
+  overtaking_reads_.push_back({std::move(task), part_index});
+  if (is_running_) return;
+  is_run_requested_ = false;
+  for (int pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
+    run_pass(overtaking_reads_, lock);
+    if (is_run_requested_) break;
+    if (overtaking_reads_.empty()) return;
+  }
+  lock.unlock();
+  schedule_queued_tasks();
+}
+
+void ShardExecutor::run_pass(std::vector<Entry>& entries, std::unique_lock<std::mutex>& lock) {
+  if (windowed_rows_ && windowed_operations_.empty()) {
+    rows_->attach_tables(std::move(windowed_rows_));
+    sweep_.stop_deferring();
+  }
+  is_running_ = true;
+  running_entries_.swap(entries);
+  lock.unlock();
+  run_entries();
+  lock.lock();
+  entries.insert(entries.begin(), std::make_move_iterator(running_entries_.begin()),
+                 std::make_move_iterator(running_entries_.end()));
+  running_entries_.clear();
+  is_running_ = false;
 }
 
 void ShardExecutor::run_entries() {
@@ -70,6 +89,10 @@ void ShardExecutor::run_entries() {
     const auto first = next;
     for (; next != end && next->sweep_task; ++next) {
       const size_t deferred_count = deferred_operations_.size();
+      if (const std::optional<AppliedPrefix> prefix = next->sweep_task->get_end_prefix()) {
+        const std::scoped_lock lock(mutex_);
+        swept_prefix_ = prefix;
+      }
       next->sweep_task->add_to_sweep(next->part_index, sweep_);
       if (deferred_operations_.size() == deferred_count) continue;
       deferred_operations_.push_back([task = std::move(next->sweep_task)](table::ShardRows&) {
@@ -137,9 +160,9 @@ ShardExecutor::Sizes ShardExecutor::measure_sizes() const {
           rows_->estimate_changed_bytes()};
 }
 
-bool ShardExecutor::is_idle() const {
+std::optional<AppliedPrefix> ShardExecutor::get_swept_prefix() const {
   const std::scoped_lock lock(mutex_);
-  return !is_running_ && queued_entries_.empty();
+  return swept_prefix_;
 }
 
 ShardExecutor::Sizes ShardExecutor::get_sizes() const {

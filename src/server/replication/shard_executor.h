@@ -11,6 +11,13 @@
 
 namespace spotps::server {
 
+// The state of the log after a prefix that a replica has applied.
+struct AppliedPrefix {
+  protocol::LogIndex index = 0;
+  protocol::Clock min_clock = 0;
+  uint64_t progress = 0;
+};
+
 // Slices for several shards, each of which shares a sweep with its neighbors in that shard's queue.
 class SweepTask {
  public:
@@ -19,11 +26,16 @@ class SweepTask {
   virtual void add_to_sweep(size_t part_index, table::Sweep& sweep) = 0;
   // Called after the sweep of each part.
   virtual void finish_part() {}
+  // Returns the prefix that the rows have after this task, if it applies log batches.
+  virtual std::optional<AppliedPrefix> get_end_prefix() const { return std::nullopt; }
 };
 
 // Gives tasks exclusive access to a replica's rows, in the order in which they were queued. It has
 // no thread of its own, and no thread waits for it: a compute thread that finds it idle runs the
 // queued tasks, and one that finds it busy leaves its task to the other. Thread-safe.
+//
+// Only an overtaking read breaks that order: it waits for the running tasks, but not for the queued
+// ones. See journal/overtaking-reads.md.
 //
 // A window's step takes long, so the windowed tables are detached for it, and get a second queue
 // with the step and their later operations. Each table still sees its operations in order, and a
@@ -54,11 +66,18 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   // the tasks that wait for one, run in later compute tasks.
   void run_queued_tasks();
 
+  // Has a compute thread call run_queued_tasks.
+  void schedule_queued_tasks();
+
   // Queues task and has a compute thread run it.
   void post_task(RowTask task);
 
-  // Returns whether no task is queued or running.
-  bool is_idle() const;
+  // Returns the shortest prefix that a later overtaking read can see, once batches have been swept.
+  std::optional<AppliedPrefix> get_swept_prefix() const;
+
+  // Runs task, which only reads, before the queued tasks, and runs none of those. If another thread
+  // is running tasks, it returns at once, and that thread runs task next.
+  void run_overtaking_read(std::shared_ptr<SweepTask> task, size_t part_index);
 
   Sizes get_sizes() const;
 
@@ -74,12 +93,13 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   void queue_entry(Entry entry);
   // Requires the mutex.
   bool has_runnable_work() const;
+  // Runs entries, and releases lock in between. Requires that no thread is running tasks.
+  void run_pass(std::vector<Entry>& entries, std::unique_lock<std::mutex>& lock);
   // Leaves in running_entries_ those from the first RowTask that has to wait for a step.
   void run_entries();
   void queue_deferred_operations();
   void schedule_windowed_operations();
   void run_windowed_operations();
-  void schedule_queued_tasks();
   Sizes measure_sizes() const;
 
   const std::shared_ptr<table::ShardRows> rows_;
@@ -92,11 +112,14 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
 
   mutable std::mutex mutex_;  // Guards the members below. Never held during a task.
   std::vector<Entry> queued_entries_;
+  std::vector<Entry> overtaking_reads_;
+  std::optional<AppliedPrefix> swept_prefix_;
   // The detached tables, or null. They belong to the task that runs windowed_operations_.
   std::unique_ptr<table::ShardRows> windowed_rows_;
   // An operation stays at the front while it runs.
   std::deque<table::Sweep::DeferredOperation> windowed_operations_;
   bool is_running_ = false;
+  bool is_run_requested_ = false;  // A call of run_queued_tasks has found is_running_ set.
   Sizes sizes_;
 };
 

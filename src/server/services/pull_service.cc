@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "protocol/training_clocks.h"
+#include "server/replication/apply_round.h"
 
 namespace spotps::server {
 namespace {
@@ -13,17 +14,6 @@ struct ReadBound {
   protocol::Clock required_min_clock = 0;
   protocol::LogIndex required_index = 0;
 };
-
-// The state of the log after a prefix that a replica has applied.
-struct AppliedPrefix {
-  protocol::LogIndex index = 0;
-  protocol::Clock min_clock = 0;
-  uint64_t progress = 0;
-};
-
-AppliedPrefix make_prefix(const LogEntry& entry) {
-  return {entry.position.index, entry.min_clock, entry.progress};
-}
 
 bool meets_bound(const AppliedPrefix& prefix, const ReadBound& bound) {
   return prefix.index >= bound.required_index && prefix.min_clock >= bound.required_min_clock;
@@ -123,6 +113,16 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
   size_t get_read_count() const { return reads_.size(); }
   protocol::ShardId get_shard(size_t index) const { return slices_[index].shard; }
   uint64_t get_byte_count() const { return payload_.size() + reply_bytes_; }
+
+  // Returns whether the read of a slice meets its bound without the updates that its replica has
+  // queued, and then lowers the reply's progress. Call it before any read starts.
+  bool try_overtake_updates(size_t index, const ReadView& view) {
+    const auto prefix = view.find_shard(get_shard(index))->executor->get_swept_prefix();
+    if (!prefix || !meets_bound(*prefix, bound_)) return false;
+    pb::PullReply& reply = *reply_.mutable_pull_reply();
+    reply.set_progress(std::min(reply.progress(), prefix->progress));
+    return true;
+  }
 
   void validate_keys(size_t index, const table::TableSchema& schema) {
     reads_[index].status = schema.validate_keys(slices_[index], &reads_[index].are_keys_distinct);
@@ -230,21 +230,19 @@ class PullService::PullGroup {
       if (!pull->prepare_reads(*view, now)) continue;
       byte_count += pull->get_byte_count();
       for (size_t index = 0; index < pull->get_read_count(); ++index) {
-        group->reads_.push_back({pull->get_shard(index), pull, index});
+        group->reads_.push_back(
+            {pull->get_shard(index), pull, index,
+             view->schema->has_windowed_table() && pull->try_overtake_updates(index, *view)});
       }
       pull->finish_part();
     }
     group->partition_reads();
     const size_t thread_count =
         view->compute_pool.count_threads(byte_count, group->shard_reads_.size());
-    // A read runs what precedes it in its replica's queue, and this thread may serve sockets, whose
-    // stages would wait. That delay costs a model with windows more than a wake-up does.
-    const bool reads_on_this_thread =
-        !view->schema->has_windowed_table() || group->are_replicas_idle(*view);
-    for (size_t count = reads_on_this_thread ? 1 : 0; count < thread_count; ++count) {
+    for (size_t count = 1; count < thread_count; ++count) {
       view->compute_pool.submit_task([group, view] { group->read_shards(*view); });
     }
-    if (reads_on_this_thread) group->read_shards(*view);
+    group->read_shards(*view);
   }
 
  private:
@@ -252,6 +250,7 @@ class PullService::PullGroup {
     protocol::ShardId shard = 0;
     std::shared_ptr<Pull> pull;
     size_t index = 0;
+    bool overtakes_updates = false;
   };
 
   void partition_reads() {
@@ -263,20 +262,26 @@ class PullService::PullGroup {
     }
   }
 
-  bool are_replicas_idle(const ReadView& view) const {
-    return std::ranges::all_of(shard_reads_, [&](std::span<const Read> reads) {
-      return view.find_shard(reads.front().shard)->executor->is_idle();
-    });
-  }
-
   void read_shards(const ReadView& view) {
     for (size_t index = 0; (index = next_shard_index_++) < shard_reads_.size();) {
       const std::span<Read> reads = shard_reads_[index];
       ShardExecutor& executor = *view.find_shard(reads.front().shard)->executor;
       for (const Read& read : reads) read.pull->validate_keys(read.index, *view.schema);
+      if (view.schema->has_windowed_table()) {
+        for (Read& read : reads) start_urgent_read(std::move(read), executor);
+        continue;
+      }
       for (Read& read : reads) executor.queue_task(std::move(read.pull), read.index);
       executor.run_queued_tasks();
     }
+  }
+
+  // This thread may serve sockets, whose stages would wait, so it applies no updates.
+  static void start_urgent_read(Read read, ShardExecutor& executor) {
+    if (read.overtakes_updates)
+      return executor.run_overtaking_read(std::move(read.pull), read.index);
+    executor.queue_task(std::move(read.pull), read.index);
+    executor.schedule_queued_tasks();
   }
 
   std::vector<Read> reads_;

@@ -37,9 +37,11 @@ protocol::Slice make_slice(uint32_t table, Operation operation,
 struct CallbackTask final : SweepTask {
   void add_to_sweep(size_t /*part_index*/, table::Sweep& sweep) override { on_sweep(sweep); }
   void finish_part() override { on_finish(); }
+  std::optional<AppliedPrefix> get_end_prefix() const override { return end_prefix; }
 
   std::function<void(table::Sweep&)> on_sweep;
   std::function<void()> on_finish = [] {};
+  std::optional<AppliedPrefix> end_prefix;
 };
 
 // An executor whose compute tasks run only on request.
@@ -67,6 +69,20 @@ class ManualExecutor {
     });
   }
 
+  // on_sweep is called while the task runs, as if by another thread.
+  void queue_batch(
+      protocol::LogIndex index, const std::function<void()>& on_sweep = [] {}) {
+    executor_->queue_task(make_task(fmt::format("batch {}", index), on_sweep, {{index}}), 0);
+  }
+  void run_overtaking_read(
+      const std::string& name, const std::function<void()>& on_sweep = [] {}) {
+    executor_->run_overtaking_read(make_task(name, on_sweep, std::nullopt), 0);
+  }
+  protocol::LogIndex get_swept_index() const {
+    return executor_->get_swept_prefix().value_or(AppliedPrefix()).index;
+  }
+  size_t get_compute_task_count() const { return compute_tasks_.size(); }
+
   // Returns the number of compute tasks that have run.
   size_t run_tasks(size_t max_compute_task_count) {
     executor_->run_queued_tasks();
@@ -89,6 +105,15 @@ class ManualExecutor {
     task->on_sweep = std::move(on_sweep);
     task->on_finish = std::move(on_finish);
     executor_->queue_task(task, 0);
+  }
+  std::shared_ptr<SweepTask> make_task(const std::string& name,
+                                       const std::function<void()>& on_sweep,
+                                       std::optional<AppliedPrefix> end_prefix) {
+    const auto task = std::make_shared<CallbackTask>();
+    task->on_sweep = [on_sweep](table::Sweep&) { on_sweep(); };
+    task->on_finish = [name, this] { record_result(name, 0); };
+    task->end_prefix = end_prefix;
+    return task;
   }
   void record_result(const std::string& name, uint64_t hash) {
     finished_names_.push_back(name);
@@ -124,6 +149,30 @@ TEST(ShardExecutorTest, OnlyReadsOfWindowedTablesAndRowTasksWaitForAStep) {
   EXPECT_EQ(executor.run_tasks(SIZE_MAX), 1);
   EXPECT_THAT(executor.take_finished_names(), ElementsAre("dense after", "row task"));
   EXPECT_NE(executor.get_results().at("dense after"), executor.get_results().at("dense before"));
+}
+
+TEST(ShardExecutorTest, AnOvertakingReadWaitsOnlyForTheRunningTasks) {
+  ManualExecutor executor;
+  executor.queue_batch(1, [&] {
+    executor.queue_batch(2);
+    executor.run_overtaking_read("during");
+    EXPECT_EQ(executor.get_swept_index(), 1);
+  });
+  executor.run_overtaking_read("before");
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("before"));
+  EXPECT_EQ(executor.get_swept_index(), 0);
+  EXPECT_EQ(executor.get_compute_task_count(), 0);
+  executor.run_tasks(0);
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("batch 1", "during", "batch 2"));
+  EXPECT_EQ(executor.get_swept_index(), 2);
+}
+
+TEST(ShardExecutorTest, AnOvertakingReadReschedulesTheRunThatItHasDisplaced) {
+  ManualExecutor executor;
+  executor.queue_batch(1);
+  executor.run_overtaking_read("read", [&] { executor.run_tasks(0); });
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("read"));
+  EXPECT_EQ(executor.get_compute_task_count(), 1);
 }
 
 TEST(ShardExecutorTest, AWindowWithoutGradientsDelaysNothing) {
