@@ -31,6 +31,11 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
               storage_.get_wal()),
       snapshots_(context_, transport, replicas_),
       exports_(context_, transport, replicas_) {
+  replicas_.get_memory().set_measurement_handler([this] {
+    replicas_.get_memory().renew_reply_budget(storage_.get_admission().get_reserved_growth_bytes());
+    // Only the first reply may exceed the new budget, so the oldest waiting pull must get it.
+    pulls_.check_all_pulls();
+  });
   storage_.start_recovery();
   catch_up_.start();
 }

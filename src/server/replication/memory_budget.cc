@@ -34,9 +34,17 @@ void MemoryBudget::measure_free_memory(uint64_t required_bytes) {
       },
       [this, limit_bytes] {
         limit_bytes_ = *limit_bytes;
-        reply_budget_->reset(get_grantable_buffer_bytes() / 4);
         is_measuring_ = false;
+        on_measured_();
       });
+}
+
+void MemoryBudget::renew_reply_budget(uint64_t reserved_bytes) {
+  const uint64_t free_bytes =
+      base::subtract_saturating(get_grantable_buffer_bytes(), reserved_bytes);
+  // A large reply also leaves the room that their admission has allowed for copies.
+  reply_budget_->reset(free_bytes / 4, base::subtract_saturating(free_bytes, reserved_bytes) +
+                                           get_reserve_bytes() / 4);
 }
 
 void MemoryBudget::replenish_pool() {

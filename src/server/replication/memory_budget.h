@@ -11,21 +11,24 @@ namespace spotps::server {
 // Limits the pull replies that are allocated between two measurements of the memory. Thread-safe.
 class ReplyBudget {
  public:
-  void reset(uint64_t byte_count) {
-    limit_bytes_ = byte_count;
+  void reset(uint64_t limit_bytes, uint64_t max_first_bytes) {
+    limit_bytes_ = limit_bytes;
+    max_first_bytes_ = max_first_bytes;
     used_bytes_ = 0;
   }
 
-  // The first reply after a reset may have any size.
+  // The first reply after a reset may exceed limit_bytes, up to max_first_bytes.
   bool has_space(uint64_t byte_count) const { return has_space(used_bytes_, byte_count); }
   bool try_allocate(uint64_t byte_count);
 
  private:
   bool has_space(uint64_t used_bytes, uint64_t byte_count) const {
-    return used_bytes == 0 || used_bytes + byte_count <= limit_bytes_;
+    return (used_bytes == 0 && byte_count <= max_first_bytes_) ||
+           used_bytes + byte_count <= limit_bytes_;
   }
 
   std::atomic<uint64_t> limit_bytes_ = INT64_MAX;
+  std::atomic<uint64_t> max_first_bytes_ = INT64_MAX;
   std::atomic<uint64_t> used_bytes_ = 0;
 };
 
@@ -39,6 +42,8 @@ class MemoryBudget {
   // Starts a measurement, unless one is running. Call it periodically. If required_bytes may be
   // missing, the heap first returns its free pages.
   void measure_free_memory(uint64_t required_bytes);
+  // The handler is called after each measurement.
+  void set_measurement_handler(base::Task handler) { on_measured_ = std::move(handler); }
   bool has_measurement() const { return limit_bytes_.has_value(); }
 
   // Has the pool allocate its missing spare slabs in the background.
@@ -63,6 +68,8 @@ class MemoryBudget {
   // of the reserve, because the pool keeps its size after replicas have moved away.
   uint64_t get_grantable_buffer_bytes() const;
 
+  // Call it after each measurement. The rows of admitted stages may add reserved_bytes.
+  void renew_reply_budget(uint64_t reserved_bytes);
   const std::shared_ptr<ReplyBudget>& get_reply_budget() const { return reply_budget_; }
 
   // Work that is granted, and catching up, which releases staged slices, may use most of the
@@ -78,6 +85,7 @@ class MemoryBudget {
   NodeContext& context_;
   const std::shared_ptr<table::MemoryPool> pool_;
   const std::shared_ptr<ReplyBudget> reply_budget_ = std::make_shared<ReplyBudget>();
+  base::Task on_measured_ = [] {};
   std::optional<uint64_t> limit_bytes_;  // The size to which the pool could grow.
   bool is_measuring_ = false;
   size_t pending_slab_count_ = 0;

@@ -49,6 +49,9 @@ class StageAdmission {
 
   // Returns the memory that one attempt like the largest recent ones takes.
   uint64_t estimate_attempt_bytes() const;
+
+  // What the rows of the admitted stages may add.
+  uint64_t get_reserved_growth_bytes() const { return reserved_->growth_bytes; }
   // Returns the stages that fit into the free memory and into wal_bytes.
   pb::StageBudget get_budget(uint64_t wal_bytes) const;
 

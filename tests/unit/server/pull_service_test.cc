@@ -29,6 +29,50 @@ TEST_F(PullServiceTest, RefusesOnlyThePullsWithAKeyOfAnotherShard) {
   }
 }
 
+TEST_F(PullServiceTest, SmallPullsDoNotStarveOneThatExceedsTheReplyBudget) {
+  // A quarter of the reserve is not for buffers, which leaves a budget of 4 KiB for replies.
+  options_.measure_free_memory = [](bool) { return (uint64_t{24} << 20) + (16 << 10); };
+  start_server();
+  std::vector<uint64_t> keys(1024);
+  for (size_t index = 0; index < keys.size(); ++index)
+    keys[index] = protocol::restore_key(index << 40);
+  pb::Message message;
+  message.mutable_pull_request();
+  send_pull(0);
+  const uint64_t request_id = deliver_message(
+      kWorkerConnection, message, protocol::encode_slice(0, 0, protocol::Operation::kRead, keys));
+  run_for({});
+  ASSERT_FALSE(replies_.contains(request_id));
+  std::vector<uint64_t> small_request_ids;
+  for (int count = 0; count < 300; ++count) {
+    small_request_ids.push_back(send_pull(0));
+    run_for(std::chrono::milliseconds(1));
+  }
+  ASSERT_TRUE(replies_.contains(request_id));
+  EXPECT_EQ(replies_.at(request_id).payload.size(), keys.size() * sizeof(int64_t));
+  for (const uint64_t small_id : small_request_ids) EXPECT_EQ(find_pulled_value(small_id), 0);
+}
+
+TEST_F(PullServiceTest, ReplyThatExceedsTheFreeMemoryWaits) {
+  uint64_t free_bytes = 0;
+  options_.measure_free_memory = [&](bool) { return free_bytes; };
+  start_server();
+  std::vector<uint64_t> keys(size_t{4} << 20);
+  for (size_t index = 0; index < keys.size(); ++index)
+    keys[index] = protocol::restore_key(index << 40);
+  pb::Message message;
+  message.mutable_pull_request();
+  const uint64_t request_id = deliver_message(
+      kWorkerConnection, message, protocol::encode_slice(0, 0, protocol::Operation::kRead, keys));
+  const uint64_t small_request_id = send_pull(0);
+  run_for(std::chrono::milliseconds(300));
+  EXPECT_FALSE(replies_.contains(request_id));
+  EXPECT_EQ(find_pulled_value(small_request_id), 0);
+  free_bytes = uint64_t{40} << 20;
+  run_for(std::chrono::milliseconds(300));
+  EXPECT_EQ(replies_.at(request_id).payload.size(), keys.size() * sizeof(int64_t));
+}
+
 class PullGroupTest : public ServerFixture {
  protected:
   // Leaves attempt_count attempts in flight, just after the start of a group.
