@@ -65,7 +65,7 @@ A [review](review-of-servers-0.5.0.md) added the revocation of excess pushes, an
 ## Costs and limits
 
 - A job whose rows took over about two thirds of a disk used to crawl, and now pauses.
-- A pull's reply is limited only against other replies. One that alone exceeds a server's free memory still aborts that server.
+- A pull whose reply exceeds a server's free memory [waits](bugs/pull-replies-abort-servers.md), for as long as it does.
 
 ## Permits for large pushes
 
@@ -82,7 +82,7 @@ An update that one server cannot receive even alone pauses the job, with its siz
 | Ask each server for a reservation | Not built: the same deadlock, and a round trip to every server. |
 | A permit for every push | Not built. It would add a round trip to runs of `lr` that take milliseconds. |
 | A permit that counts for 2 s, or until its commit | Failed under load: three servers of 450 MiB aborted, probably because the next permit followed a budget from before the last stage. A permit now counts until the servers report from after its commit. |
-| A permit that always counts | Not built. With space for one push, a worker that reaches no server would block its own backup. Its report of that ends the reservation. |
+| A permit that always counts | Not built. With space for one push, a worker that reaches no server would block its own backup. Its report of that ends the reservation, and [it gets no further permit](bugs/hung-server-ends-reservations.md). |
 | Buffers may use half of the reserve, as before | Failed. After replicas had moved away, the pool kept its size, and a lone update of 5 MiB paused the job again. They may now use three quarters. |
 
 The additional messages exposed an older fault in simulation seed 7079, whose network resets connections at random messages. A unit lost its worker's connection eight times, and

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "rpc/timing.h"
+
 namespace spotps::coordinator {
 namespace {
 
@@ -37,11 +39,6 @@ bool StagePermits::is_in_budgets(const Permit& permit) const {
   return true;
 }
 
-void StagePermits::end_reservation(protocol::AttemptId attempt_id) {
-  const auto entry = permits_.find(attempt_id);
-  if (entry != permits_.end()) entry->second.is_reserved = false;
-}
-
 void StagePermits::end_attempts(absl::FunctionRef<bool(protocol::AttemptId)> has_ended,
                                 protocol::LogIndex durable_index) {
   std::erase_if(requests_, [&](const auto& entry) { return has_ended(entry.first); });
@@ -54,9 +51,31 @@ uint64_t StagePermits::get_max_unannounced_bytes(size_t attempt_count) const {
   return min_budget_bytes_ / 2 / std::max<size_t>(attempt_count, 1);
 }
 
-void StagePermits::add_request(protocol::AttemptId attempt_id,
-                               const google::protobuf::RepeatedPtrField<pb::StageSize>& sizes) {
-  requests_[attempt_id].assign(sizes.begin(), sizes.end());
+void StagePermits::handle_report(const pb::WorkerReport::Attempt& attempt,
+                                 absl::Span<const protocol::ServerId> unresponsive_ids,
+                                 base::TimePoint now) {
+  const auto is_deliverable = [&](const Sizes& sizes) {
+    return std::ranges::none_of(unresponsive_ids, [&](protocol::ServerId id) {
+      return id < sizes.size() && sizes[id].payload_bytes() > 0;
+    });
+  };
+  if (const auto entry = permits_.find(attempt.attempt_id()); entry != permits_.end()) {
+    Permit& permit = entry->second;
+    if (is_deliverable(permit.sizes)) {
+      permit.unanswered_since.reset();
+    } else if (!permit.unanswered_since) {
+      permit.unanswered_since = now;
+    }
+    permit.is_reserved =
+        now - permit.unanswered_since.value_or(now) < rpc::kReassignmentDeadline / 2;
+  }
+  Sizes sizes(attempt.announced_stage_sizes().begin(), attempt.announced_stage_sizes().end());
+  if (sizes.empty()) return;
+  if (is_deliverable(sizes)) {
+    requests_[attempt.attempt_id()] = std::move(sizes);
+  } else {
+    requests_.erase(attempt.attempt_id());
+  }
 }
 
 void StagePermits::clear_attempts() {

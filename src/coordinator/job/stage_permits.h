@@ -1,11 +1,13 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <absl/types/span.h>
 
 #include <map>
 #include <optional>
 #include <vector>
 
+#include "base/executor.h"
 #include "protocol/identifiers.h"
 #include "protocol/messages.pb.h"
 
@@ -35,11 +37,10 @@ class StagePermits {
   uint64_t get_max_unannounced_bytes(size_t attempt_count) const;
 
   // A repeated request replaces the sizes, which depend on the shard map, or repeats the permit.
-  void add_request(protocol::AttemptId attempt_id,
-                   const google::protobuf::RepeatedPtrField<pb::StageSize>& sizes);
-
-  // Call it if the attempt's worker cannot reach a server. It must not delay its own backup.
-  void end_reservation(protocol::AttemptId attempt_id);
+  // A push that needs one of unresponsive_ids gets no permit. One that it has ends its reservation
+  // after a few seconds, because it must not block its own backup; until then it may just be slow.
+  void handle_report(const pb::WorkerReport::Attempt& attempt,
+                     absl::Span<const protocol::ServerId> unresponsive_ids, base::TimePoint now);
 
   // An ended attempt keeps its reservation until the servers have reported budgets from after
   // durable_index, which account for its stages.
@@ -63,6 +64,7 @@ class StagePermits {
   struct Permit {
     Sizes sizes;
     bool is_reserved = true;
+    std::optional<base::TimePoint> unanswered_since;
     std::optional<protocol::LogIndex> end_index;  // Precedes the record that decides its attempt.
   };
 

@@ -96,10 +96,8 @@ void WorkerSessions::handle_report(net::ConnectionId connection, const pb::Worke
   schedule_flush();
   if (report.sequence() < session.report_sequence) return;
   for (const pb::WorkerReport::Attempt& attempt : report.attempts()) {
-    if (!report.unresponsive_server_ids().empty())
-      stage_permits_.end_reservation(attempt.attempt_id());
-    if (!attempt.announced_stage_sizes().empty())
-      stage_permits_.add_request(attempt.attempt_id(), attempt.announced_stage_sizes());
+    stage_permits_.handle_report(attempt, report.unresponsive_server_ids(),
+                                 context_.get_running_time());
   }
   usage_meter_.add_report(session.worker_id, report,
                           log_.get_durable_state().get_shard_map().servers_size(),

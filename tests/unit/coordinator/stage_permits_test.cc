@@ -21,14 +21,25 @@ ReportedBudget make_budget(uint64_t payload_bytes, uint64_t total_bytes,
 class StagePermitsTest : public testing::Test {
  protected:
   // The rows take as much as the payload.
-  void add_request(protocol::AttemptId attempt_id, const std::vector<uint64_t>& payload_sizes) {
-    google::protobuf::RepeatedPtrField<pb::StageSize> sizes;
+  void add_request(protocol::AttemptId attempt_id, const std::vector<uint64_t>& payload_sizes,
+                   const std::vector<protocol::ServerId>& unresponsive_ids = {}) {
+    pb::WorkerReport::Attempt attempt;
+    attempt.set_attempt_id(attempt_id);
     for (const uint64_t payload_bytes : payload_sizes) {
-      pb::StageSize& size = *sizes.Add();
+      pb::StageSize& size = *attempt.add_announced_stage_sizes();
       size.set_payload_bytes(payload_bytes);
       size.set_total_bytes(2 * payload_bytes);
     }
-    permits_.add_request(attempt_id, sizes);
+    permits_.handle_report(attempt, unresponsive_ids, now_);
+  }
+
+  // For an attempt that is sending. The reports span duration.
+  void report_unresponsive(protocol::AttemptId attempt_id,
+                           const std::vector<protocol::ServerId>& server_ids,
+                           base::Duration duration = std::chrono::seconds(5)) {
+    add_request(attempt_id, {}, server_ids);
+    now_ += duration;
+    add_request(attempt_id, {}, server_ids);
   }
 
   void end_attempt(protocol::AttemptId ended_id) {
@@ -37,6 +48,7 @@ class StagePermitsTest : public testing::Test {
   }
 
   StagePermits permits_;
+  base::TimePoint now_;
 };
 
 TEST_F(StagePermitsTest, UnannouncedPushesShareHalfOfTheSmallestBudget) {
@@ -75,11 +87,45 @@ TEST_F(StagePermitsTest, AStuckPushDelaysOthersOnlyWhileAServerLacksSpace) {
   add_request(1, {100});
   add_request(2, {100});
   EXPECT_THAT(permits_.take_permits(), ElementsAre(1));
-  permits_.end_reservation(1);
+  report_unresponsive(1, {0});
   permits_.set_budgets({make_budget(100, 0, /*has_waiting_stage=*/true)});
   EXPECT_THAT(permits_.take_permits(), IsEmpty());
   permits_.set_budgets({make_budget(100, 0)});
   EXPECT_THAT(permits_.take_permits(), ElementsAre(2));
+}
+
+TEST_F(StagePermitsTest, ASlowPushKeepsItsReservation) {
+  permits_.set_budgets({make_budget(100, 0)});
+  add_request(1, {100});
+  add_request(2, {100});
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(1));
+  report_unresponsive(1, {0}, std::chrono::seconds(4));
+  EXPECT_THAT(permits_.take_permits(), IsEmpty());
+}
+
+TEST_F(StagePermitsTest, AHungServerReleasesNoWaitingPushesToTheOthers) {
+  permits_.set_budgets({make_budget(100, 0), make_budget(100, 0)});
+  for (const protocol::AttemptId attempt_id : {1, 2, 3}) add_request(attempt_id, {100, 100});
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(1));
+  report_unresponsive(1, {1});
+  for (const protocol::AttemptId attempt_id : {2, 3}) add_request(attempt_id, {100, 100}, {1});
+  EXPECT_THAT(permits_.take_permits(), IsEmpty());
+
+  // Once the server answers, the first push counts again.
+  report_unresponsive(1, {});
+  for (const protocol::AttemptId attempt_id : {2, 3}) add_request(attempt_id, {100, 100});
+  EXPECT_THAT(permits_.take_permits(), IsEmpty());
+  EXPECT_EQ(permits_.get_waiting_count(), 2);
+}
+
+TEST_F(StagePermitsTest, AnUnresponsiveServerAffectsOnlyThePushesThatNeedIt) {
+  permits_.set_budgets({make_budget(100, 0), make_budget(100, 0)});
+  add_request(1, {100, 100}, {1});
+  add_request(2, {100, 0}, {1, 2});
+  add_request(3, {100, 0});
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(2));
+  report_unresponsive(2, {1});
+  EXPECT_THAT(permits_.take_permits(), IsEmpty());
 }
 
 TEST_F(StagePermitsTest, NamesAStageThatDoesNotFitAlone) {
