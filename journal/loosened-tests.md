@@ -148,3 +148,14 @@ An independent review, by reading. The verdicts are model-labelled.
 | `test_warm_start_survives_a_change_of_units` | Weaker than its first version, and equal to 0.4.0's behaviour. A larger unit is now rejected, and a smaller one is [a known issue](bugs/changed-unit-is-not-relearnt.md). |
 | `AKeyThatBecomesListedIsResetOnlyFarBeyondATinyLimit` | As strict for the narrower rule. It also asserts that an ordinary key is not reset. |
 | `IsSteadyHoweverCommitsAreSpreadAndZeroAfterAStall` | Broader, with 20 patterns of commits instead of one, but looser on that one: 2.5% instead of 0.25%, and one burst later. |
+
+## Changes in ef836f56, 61b9dfb6 and 906986d1
+
+An independent review, by reading. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `TheCycleFollowsTheCostOfCheckpointsAndBoundsTheReplay` | Stricter: two cases are added, whose values follow from the documented formula, and the four earlier ones are unchanged. |
+| `test_revoked_learner_never_registers_although_it_is_promoted` | As strict. It now also requires the learner's record. A revocation without a record is the subject of the test before it. |
+| `test_status_names_the_limit_that_leaves_workers_idle` | As strict. It checks the same advice on the fleet that it starts. With one worker, "Fewer workers would do" would have been wrong. |
+| `LargePushesTakeTurns` | As strict. The slice is still over half of the limit, so two still do not fit, and every assertion is unchanged. |
