@@ -22,6 +22,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [One rule for backup attempts](one-backup-rule.md)
 - [What each scheduling mechanism gains](scheduling-mechanisms.md)
 - [Splitting the scheduler](scheduler-parts.md)
+- [A spare worker, and grants on request](spare-worker.md)
 - [The deep model on a fleet](deep-fleet.md)
 - [The deep night](deep-night.md)
 - [An attempt covers a run of units](runs-of-units.md)

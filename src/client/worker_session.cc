@@ -95,12 +95,18 @@ void WorkerSession::start(Callbacks callbacks) {
 
 std::optional<Grant> WorkerSession::start_next_attempt(protocol::Clock min_clock,
                                                        protocol::Clock max_clock) {
-  if (std::exchange(has_missed_grant_, false)) schedule_report();
   Attempt* next = nullptr;
+  bool is_idle = true;
   for (auto& [attempt_id, attempt] : attempts_) {
+    is_idle &= attempt.phase == pb::ATTEMPT_QUEUED;
     const protocol::Clock clock = attempt.grant.unit.clock;
     if (attempt.phase != pb::ATTEMPT_QUEUED || clock < min_clock || clock > max_clock) continue;
     if (next == nullptr || clock < next->grant.unit.clock) next = &attempt;
+  }
+  // Load units are taken without the program's request.
+  if (max_clock > protocol::kLoadClock &&
+      requests_.record_request(next != nullptr, is_idle, executor_.now())) {
+    schedule_report();
   }
   if (next == nullptr) return std::nullopt;
   set_phase(*next, pb::ATTEMPT_COMPUTING);
@@ -480,7 +486,7 @@ void WorkerSession::revoke_attempt(protocol::AttemptId attempt_id) {
   if (entry == attempts_.end() || std::exchange(entry->second.is_revoked, true)) return;
   notify_event(entry->second, AttemptEvent::kRevoked);
   if (entry->second.phase == pb::ATTEMPT_QUEUED) {
-    has_missed_grant_ = true;
+    requests_.record_missed_grant();
     return release_attempt(attempt_id);
   }
   push_tracker_.revoke_push(attempt_id);
@@ -522,6 +528,8 @@ void WorkerSession::notify_event(const Attempt& attempt, AttemptEvent event) con
 void WorkerSession::remove_attempt(protocol::AttemptId attempt_id, AttemptEvent event) {
   const Attempt& attempt = attempts_.at(attempt_id);
   notify_event(attempt, event);
+  if (attempt.phase != pb::ATTEMPT_QUEUED && attempt.grant.unit.clock > protocol::kLoadClock)
+    requests_.record_attempt_end(executor_.now());
   // A lease also ends with its coordinator, whose successor grants the run again.
   const bool has_lost_lease =
       event == AttemptEvent::kRejected || (event == AttemptEvent::kReleased && attempt.is_revoked);
@@ -609,7 +617,7 @@ void WorkerSession::send_report() {
   report.set_sequence(++report_sequence_);
   report.set_draining(is_draining_);
   report.set_can_load(can_load_);
-  report.set_has_missed_grant(has_missed_grant_);
+  requests_.fill_report(report);
   input_.fill_report(report, clock_.now());
   report.set_map_version(channels_.get_shard_map().version());
   for (const protocol::ServerId server_id : channels_.list_unresponsive_servers()) {

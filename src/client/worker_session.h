@@ -13,6 +13,7 @@
 #include "client/server_channels.h"
 #include "client/session_options.h"
 #include "client/stage_sizes.h"
+#include "client/unit_requests.h"
 
 namespace spotps::client {
 
@@ -200,7 +201,7 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   std::pair<uint64_t, uint64_t> session_id_;  // The term nonce and the worker ID.
   HeldInput input_;
   bool can_load_ = false;
-  bool has_missed_grant_ = false;  // See WorkerReport.
+  UnitRequests requests_;
   std::map<protocol::AttemptId, Attempt> attempts_;
   protocol::AttemptId highest_attempt_id_ = 0;
   protocol::LogIndex min_pull_log_index_ = 0;

@@ -10,9 +10,7 @@ constexpr base::Duration kUnlistedTimeout = 3 * rpc::kWorkerHeartbeatInterval;
 
 }  // namespace
 
-void AttemptTracker::activate_attempt(AttemptState& attempt) {
-  leases_.end_reservation(attempt);
-  attempt.granted_at = attempt.started_at = context_.now;
+void AttemptTracker::record_grant(const AttemptState& attempt) {
   RetryState& retry = leases_.get_runs().at(attempt.units.begin).retry;
   counters_.record_reassignment_time(retry.interrupted_at);
   if (attempt.units.begin >= retry.aborted_end) retry.aborted_at.reset();
@@ -129,11 +127,6 @@ void AttemptTracker::revoke_pushes_but_oldest() {
   }
 }
 
-void AttemptTracker::cancel_reservation(WorkerState& owner, protocol::AttemptId attempt_id) {
-  context_.effects.updates[owner.id].add_revoked_attempt_ids(attempt_id);
-  abort_attempt(owner, attempt_id, /*interrupted_at=*/std::nullopt);
-}
-
 void AttemptTracker::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                                    std::optional<base::TimePoint> interrupted_at) {
   const AttemptState& attempt = *worker.find_attempt(attempt_id);
@@ -169,7 +162,6 @@ void AttemptTracker::update_attempt(WorkerState& worker, AttemptState& attempt,
   attempt.max_inactive_time = std::max(attempt.max_inactive_time, attempt.inactive_time);
   attempt.blocked_since = context_.now - blocked_time;
   if (attempt.phase == previous_phase) return;
-  if (attempt.is_reserved) activate_attempt(attempt);
   worker.progressed_at = context_.now;
   if (previous_phase == pb::ATTEMPT_QUEUED) {
     attempt.started_at = context_.now;

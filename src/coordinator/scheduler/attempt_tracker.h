@@ -26,9 +26,8 @@ class AttemptTracker {
         queues_(queues),
         assigner_(assigner) {}
 
-  // The attempt has a compute slot, or is about to get one, which ends the reassignment of its
-  // units.
-  void activate_attempt(AttemptState& attempt);
+  // A grant ends the reassignment of its units.
+  void record_grant(const AttemptState& attempt);
 
   void update_attempts(WorkerState& worker, const pb::WorkerReport& report);
   void handle_failure(WorkerState& worker, const pb::WorkerReport::Failure& failure);
@@ -36,7 +35,6 @@ class AttemptTracker {
                       base::TimePoint interrupted_at);
   void revoke_run(UnitIndex index);
   void revoke_pushes_but_oldest();
-  void cancel_reservation(WorkerState& owner, protocol::AttemptId attempt_id);
   void abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                      std::optional<base::TimePoint> interrupted_at);
 

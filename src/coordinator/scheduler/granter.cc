@@ -10,10 +10,6 @@ namespace {
 constexpr double kMinWaitingRunCount = 64;
 constexpr double kMaxServerLatencyRatio = 1.5;
 
-bool needs_owner(const RetryState& retry, base::TimePoint now) {
-  return retry.interrupted_at && now - *retry.interrupted_at > rpc::kReassignmentDeadline / 2;
-}
-
 }  // namespace
 
 Granter::Granter(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
@@ -33,7 +29,7 @@ Granter::Granter(SchedulerContext& context, const JobProgress& progress, WorkerF
       server_limit_(kMinWaitingRunCount, kMaxServerLatencyRatio, kToleratedLatency) {}
 
 void Granter::grant_runs() {
-  move_reserved_runs();
+  choice_.choose_spare();
   grant_backups();
   grant_constraint_ =
       progress_.requires_preparation() ? grant_ready_runs() : grant_unassigned_units();
@@ -104,37 +100,6 @@ Constraint Granter::find_current_constraint() const {
   const bool is_limited = grant_constraint_ == Constraint::kInFlightLimit ||
                           leases_.get_runs().size() >= fleet_.get_slot_count();
   return is_limited ? grant_constraint_ : Constraint::kInput;
-}
-
-void Granter::reserve_interrupted_runs() {
-  if (progress_.requires_preparation() || context_.fixed_assignment || context_.has_failed ||
-      !context_.pause_reason.empty())
-    return;
-  for (const UnitIndex index :
-       std::vector(leases_.get_backup_requests().begin(), leases_.get_backup_requests().end())) {
-    const auto& [units, run] = *leases_.get_runs().find(index);
-    // An attempt that may still finish is not worth a backup that starts this late.
-    WorkerState& late_worker = leases_.get_owner(run.attempt_ids.back());
-    const Prediction prediction = context_.timing.predict_finish(
-        late_worker, *late_worker.find_attempt(run.attempt_ids.back()), context_.now);
-    if (!needs_owner(run.retry, context_.now) || prediction.remaining_time != Prediction::kInfinite)
-      continue;
-    WorkerState* owner = find_busy_owner(units, run.retry);
-    if (owner == nullptr) break;
-    grant_attempt(*owner, units, /*is_reserved=*/true);
-  }
-  UnitIndex index = protocol::kAllUnits.begin;
-  while (const auto* entry = leases_.get_open_units().get_ranges(kNoWorker).find_next(index)) {
-    index = entry->units.end;
-    if (!needs_owner(entry->value, context_.now)) continue;
-    WorkerState* owner =
-        find_busy_owner({entry->units.begin, entry->units.begin + 1}, entry->value);
-    if (owner == nullptr) return;
-    const UnitRange run = lengths_.choose_run(*owner, entry->units);
-    if (find_constraint(run)) return;
-    index = run.end;
-    start_run(*owner, run, /*is_reserved=*/true);
-  }
 }
 
 // A pause exempts backups: only a backup's commit frees what a stuck attempt has staged.
@@ -225,15 +190,15 @@ Constraint Granter::grant_unassigned_units() {
   return Constraint::kWorkers;
 }
 
-void Granter::start_run(WorkerState& worker, UnitRange units, bool is_reserved) {
+void Granter::start_run(WorkerState& worker, UnitRange units) {
   leases_.open_run(units);
-  grant_attempt(worker, units, is_reserved);
+  grant_attempt(worker, units);
 }
 
-void Granter::grant_attempt(WorkerState& worker, UnitRange units, bool is_reserved) {
-  const protocol::AttemptId attempt_id = leases_.add_attempt(worker, units, is_reserved);
+void Granter::grant_attempt(WorkerState& worker, UnitRange units) {
+  const protocol::AttemptId attempt_id = leases_.add_attempt(worker, units);
   const protocol::UnitId unit = progress_.get_numbering().get_unit(units.begin);
-  if (!is_reserved) attempts_.activate_attempt(worker.attempts.back());
+  attempts_.record_grant(worker.attempts.back());
   worker.ready_runs.erase(units);
   worker.clock = std::max(worker.clock, unit.clock);
   counters_.start_clock_timer();
@@ -244,52 +209,6 @@ void Granter::grant_attempt(WorkerState& worker, UnitRange units, bool is_reserv
   grant.set_partition(unit.partition);
   grant.set_clock(unit.clock);
   grant.set_further_unit_count(units.size() - 1);
-}
-
-// Returns the computing worker with an empty queue that is expected to be free first, or null.
-WorkerState* Granter::find_busy_owner(UnitRange units, const RetryState& retry) {
-  WorkerState* owner = nullptr;
-  base::Duration min_time = base::Duration::max();
-  for (auto& [worker_id, worker] : fleet_.get_workers()) {
-    const auto excludes_worker = [units](const AttemptState& attempt) {
-      return attempt.phase == pb::ATTEMPT_QUEUED || attempt.units == units;
-    };
-    if (!fleet_.is_eligible(worker) || !fleet_.is_available(worker) || !worker.is_computing() ||
-        units.size() > worker.max_run_length ||
-        std::ranges::any_of(worker.attempts, excludes_worker)) {
-      continue;
-    }
-    for (const AttemptState& attempt : worker.attempts) {
-      if (attempt.phase != pb::ATTEMPT_COMPUTING) continue;
-      const base::Duration time =
-          context_.timing.predict_finish(worker, attempt, context_.now).remaining_time;
-      if (time >= min_time || !choice_.accepts_units(worker, units, retry)) continue;
-      min_time = time;
-      owner = &worker;
-    }
-  }
-  return owner;
-}
-
-// A reservation must not delay its run, so the first worker with a free slot gets that.
-void Granter::move_reserved_runs() {
-  if (!context_.pause_reason.empty()) return;
-  for (const protocol::AttemptId attempt_id : std::vector(
-           leases_.get_reserved_attempt_ids().begin(), leases_.get_reserved_attempt_ids().end())) {
-    WorkerState& owner = leases_.get_owner(attempt_id);
-    AttemptState& attempt = *owner.find_attempt(attempt_id);
-    const UnitRange units = attempt.units;
-    if (queues_.count_busy_slots(owner)) {
-      attempts_.activate_attempt(attempt);
-    } else if (WorkerState* worker = choice_.find_backup_worker(queues_.get_grant_queue(), units)) {
-      attempts_.cancel_reservation(owner, attempt_id);
-      leases_.get_runs().find(units.begin) != nullptr ? grant_attempt(*worker, units)
-                                                      : start_run(*worker, units);
-    } else {
-      continue;
-    }
-    queues_.update_queues(owner);
-  }
 }
 
 }  // namespace spotps::coordinator

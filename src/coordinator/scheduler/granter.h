@@ -32,9 +32,6 @@ class Granter {
 
   Constraint find_current_constraint() const;
 
-  // A run that needs preparation has an owner already: the worker that it is assigned to.
-  void reserve_interrupted_runs();
-
   Constraint get_grant_constraint() const { return grant_constraint_; }
 
  private:
@@ -42,10 +39,8 @@ class Granter {
   void grant_prepared_backup(UnitRange units);
   Constraint grant_ready_runs();
   Constraint grant_unassigned_units();
-  void start_run(WorkerState& worker, UnitRange units, bool is_reserved = false);
-  void grant_attempt(WorkerState& worker, UnitRange units, bool is_reserved = false);
-  WorkerState* find_busy_owner(UnitRange units, const RetryState& retry);
-  void move_reserved_runs();
+  void start_run(WorkerState& worker, UnitRange units);
+  void grant_attempt(WorkerState& worker, UnitRange units);
 
   SchedulerContext& context_;
   const JobProgress& progress_;

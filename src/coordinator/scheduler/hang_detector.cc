@@ -94,8 +94,7 @@ void HangDetector::check_for_hung_attempts() {
       const bool is_cut_off =
           (!has_outage || is_isolated) && attempt.is_blocked() &&
           context_.now - attempt.blocked_since > context_.options.outage_timeout;
-      if (attempt.is_reserved || attempt.is_start_overdue || is_behind_aborted || is_cut_off)
-        continue;
+      if (attempt.is_start_overdue || is_behind_aborted || is_cut_off) continue;
       const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
       tasks_by_index[attempt.units.begin].push_back(
           {.units = attempt.units,

@@ -49,8 +49,7 @@ void LeaseTable::open_run(UnitRange units) {
   in_flight_unit_count_ += units.size();
 }
 
-protocol::AttemptId LeaseTable::add_attempt(WorkerState& worker, UnitRange units,
-                                            bool is_reserved) {
+protocol::AttemptId LeaseTable::add_attempt(WorkerState& worker, UnitRange units) {
   RunState& run = runs_.at(units.begin);
   if (!run.attempt_ids.empty()) {
     backup_requests_.erase(units.begin);
@@ -69,17 +68,11 @@ protocol::AttemptId LeaseTable::add_attempt(WorkerState& worker, UnitRange units
                              .had_prior_attempt = !run.attempt_ids.empty(),
                              .prior_attempt_count = run.attempt_ids.size(),
                              .is_retry = run.retry.is_retry,
-                             .is_reserved = is_reserved,
                              .granted_at = context_.now,
                              .started_at = context_.now,
                              .listed_at = context_.now});
   run.attempt_ids.push_back(attempt_id);
-  if (is_reserved) reserved_attempt_ids_.insert(attempt_id);
   return attempt_id;
-}
-
-void LeaseTable::end_reservation(AttemptState& attempt) {
-  if (std::exchange(attempt.is_reserved, false)) reserved_attempt_ids_.erase(attempt.id);
 }
 
 void LeaseTable::erase_attempt(WorkerState& worker, protocol::AttemptId attempt_id) {
@@ -87,7 +80,6 @@ void LeaseTable::erase_attempt(WorkerState& worker, protocol::AttemptId attempt_
   const UnitRange units = attempt->units;
   worker.attempts.erase(attempt);
   leases_.erase(attempt_id);
-  reserved_attempt_ids_.erase(attempt_id);
   RunState& run = runs_.at(units.begin);
   run.attempt_ids.erase(std::ranges::find(run.attempt_ids, attempt_id));
   if (!run.attempt_ids.empty()) return;

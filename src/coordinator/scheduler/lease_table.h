@@ -42,9 +42,7 @@ class LeaseTable {
   void open_run(UnitRange units);
 
   // Leases a run to the worker, as its first attempt or as a backup.
-  protocol::AttemptId add_attempt(WorkerState& worker, UnitRange units, bool is_reserved);
-
-  void end_reservation(AttemptState& attempt);
+  protocol::AttemptId add_attempt(WorkerState& worker, UnitRange units);
 
   // The units of a run are open again once it has no attempt.
   void erase_attempt(WorkerState& worker, protocol::AttemptId attempt_id);
@@ -57,9 +55,6 @@ class LeaseTable {
   const protocol::RangeMap<RunState>& get_runs() const { return runs_; }
   uint64_t get_in_flight_unit_count() const { return in_flight_unit_count_; }
   const absl::btree_set<UnitIndex>& get_backup_requests() const { return backup_requests_; }
-  const absl::btree_set<protocol::AttemptId>& get_reserved_attempt_ids() const {
-    return reserved_attempt_ids_;
-  }
   const std::vector<WorkerId>& get_partition_owners() const { return partition_owners_; }
 
  private:
@@ -72,7 +67,6 @@ class LeaseTable {
   // The first units of the runs that need one more attempt.
   absl::btree_set<UnitIndex> backup_requests_;
   absl::flat_hash_map<protocol::AttemptId, Lease> leases_;
-  absl::btree_set<protocol::AttemptId> reserved_attempt_ids_;
   std::vector<WorkerId> partition_owners_;  // The worker of each partition's last grant.
   protocol::AttemptId next_attempt_id_;
 };

@@ -22,8 +22,8 @@ Scheduler::Scheduler(const protocol::JobState& state, const SchedulerOptions& op
       attempts_(context_, progress_, fleet_, leases_, counters_, failover_, queues_, assigner_),
       granter_(context_, progress_, fleet_, leases_, counters_, lengths_, queues_, choice_,
                assigner_, attempts_),
-      stragglers_(context_, progress_, fleet_, leases_, counters_, lengths_, queues_, reads_,
-                  assigner_, attempts_, granter_),
+      stragglers_(context_, progress_, fleet_, leases_, counters_, lengths_, queues_, choice_,
+                  reads_, assigner_, attempts_, granter_),
       hangs_(context_, progress_, fleet_, leases_, failover_, state),
       status_(context_, progress_, fleet_, leases_, counters_, lengths_) {}
 
@@ -64,6 +64,8 @@ void Scheduler::handle_report(WorkerId worker_id, const pb::WorkerReport& report
     worker->report_sequence = report.sequence();
     worker->has_unresponsive_server = !report.unresponsive_server_ids().empty();
     worker->has_missed_grant = report.has_missed_grant();
+    worker->requests_unit =
+        report.has_requests_unit() ? std::optional(report.requests_unit()) : std::nullopt;
     worker->can_load = worker->is_loader || report.can_load();
     attempts_.update_attempts(*worker, report);
     if (!worker->is_loader) {
@@ -206,7 +208,6 @@ void Scheduler::tick(base::TimePoint now) {
   if (context_.now - slow_check_time_ >= rpc::kWorkerHeartbeatInterval) {
     slow_check_time_ = context_.now;
     hangs_.check_for_hangs();
-    granter_.reserve_interrupted_runs();
   }
 }
 
@@ -214,7 +215,7 @@ void Scheduler::end_session(WorkerState& worker) {
   std::vector<UnitTask> lost_tasks;
   lost_tasks.reserve(worker.attempts.size() + worker.reads.size());
   for (const AttemptState& attempt : worker.attempts) {
-    if (!attempt.is_reserved) lost_tasks.push_back({attempt.units, attempt.granted_at});
+    lost_tasks.push_back({attempt.units, attempt.granted_at});
   }
   for (const ReadState& read : worker.reads) {
     const std::vector<UnitRange> parts =

@@ -8,14 +8,6 @@ void StragglerPolicy::check_worker(WorkerState& worker) {
   bool has_missed_deadline = false;
   for (size_t index = 0; index < worker.attempts.size();) {
     AttemptState& attempt = worker.attempts[index];
-    if (attempt.is_reserved) {
-      if (has_missed_deadline || !fleet_.is_available(worker)) {
-        attempts_.cancel_reservation(worker, attempt.id);
-      } else {
-        ++index;
-      }
-      continue;
-    }
     if (!attempt.is_blocked() || context_.servers_verified_at <= attempt.blocked_since) {
       attempt.isolated_since.reset();
     } else if (!attempt.isolated_since || *attempt.isolated_since < attempt.blocked_since) {
@@ -49,7 +41,9 @@ void StragglerPolicy::check_worker(WorkerState& worker) {
   fleet_.update_stall(worker, has_missed_deadline && !worker.is_silent);
   const bool is_faulty = worker.is_silent || worker.is_stalled || worker.fault_count > 1;
   // Other workers read its input too, but without a fault it is still granted what it has ready.
-  worker.is_stalled |= std::ranges::any_of(worker.attempts, &AttemptState::is_start_overdue);
+  worker.is_stalled |=
+      std::ranges::any_of(worker.attempts, &AttemptState::is_start_overdue) ||
+      (worker.requests_unit == false && worker.is_stalled_between_units(context_.now));
   if (worker.is_silent || worker.is_stalled) {
     assigner_.unassign_units(worker, protocol::kAllUnits, {.interrupted_at = worker.reported_at});
   }
@@ -144,7 +138,7 @@ void StragglerPolicy::check_running_attempt(const WorkerState& worker, AttemptSt
   if (!is_late) return leases_.withdraw_backup_request(units.begin);
   if (!context_.backup_budget.allows_backup(prediction, context_.now) ||
       leases_.get_backup_requests().contains(units.begin) ||
-      (prediction.is_uncertain && !has_unblocked_worker())) {
+      (prediction.is_uncertain && !has_unblocked_worker(/*may_use_spare=*/attempt.is_blocked()))) {
     return;
   }
   run.backup_cost = context_.backup_budget.charge_backup(prediction, attempt_time, context_.now);
@@ -283,12 +277,12 @@ base::Duration StragglerPolicy::estimate_fleet_time(int64_t unit_count) const {
 bool StragglerPolicy::has_idle_worker() const {
   const WorkerState* worker = queues_.get_grant_queue().find_first();
   return worker != nullptr && context_.pause_reason.empty() && worker->attempts.empty() &&
-         !context_.timing.is_slow(*worker);
+         !context_.timing.is_slow(*worker) && !choice_.is_spare(*worker);
 }
 
 // Returns whether a worker that could take a backup has no attempt, and no lost unit needs it
 // first. Searches at most once per tick.
-bool StragglerPolicy::has_unblocked_worker() {
+bool StragglerPolicy::has_unblocked_worker(bool may_use_spare) {
   const auto* lost =
       leases_.get_open_units().get_ranges(kNoWorker).find_next(protocol::kAllUnits.begin);
   if (lost != nullptr && lost->value.aborted_at && context_.pause_reason.empty() &&
@@ -298,7 +292,10 @@ bool StragglerPolicy::has_unblocked_worker() {
   return std::exchange(probe_searched_at_, context_.now) != context_.now &&
          std::ranges::any_of(progress_.requires_preparation() ? queues_.get_read_queue()
                                                               : queues_.get_grant_queue(),
-                             [](const auto& entry) { return entry.second->attempts.empty(); });
+                             [&](const auto& entry) {
+                               return entry.second->attempts.empty() &&
+                                      (may_use_spare || !choice_.is_spare(*entry.second));
+                             });
 }
 
 }  // namespace spotps::coordinator

@@ -9,6 +9,7 @@
 #include "coordinator/scheduler/run_lengths.h"
 #include "coordinator/scheduler/scheduler_context.h"
 #include "coordinator/scheduler/scheduler_counters.h"
+#include "coordinator/scheduler/worker_choice.h"
 #include "coordinator/scheduler/worker_fleet.h"
 #include "coordinator/scheduler/worker_queues.h"
 
@@ -19,8 +20,8 @@ class StragglerPolicy {
  public:
   StragglerPolicy(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,
                   LeaseTable& leases, SchedulerCounters& counters, const RunLengths& lengths,
-                  WorkerQueues& queues, ReadTracker& reads, ReadAssigner& assigner,
-                  AttemptTracker& attempts, Granter& granter)
+                  WorkerQueues& queues, const WorkerChoice& choice, ReadTracker& reads,
+                  ReadAssigner& assigner, AttemptTracker& attempts, Granter& granter)
       : context_(context),
         progress_(progress),
         fleet_(fleet),
@@ -28,6 +29,7 @@ class StragglerPolicy {
         counters_(counters),
         lengths_(lengths),
         queues_(queues),
+        choice_(choice),
         reads_(reads),
         assigner_(assigner),
         attempts_(attempts),
@@ -53,7 +55,7 @@ class StragglerPolicy {
   base::Duration estimate_time_to_idle(UnitIndex index) const;
   base::Duration estimate_fleet_time(int64_t unit_count) const;
   bool has_idle_worker() const;
-  bool has_unblocked_worker();
+  bool has_unblocked_worker(bool may_use_spare);
 
   SchedulerContext& context_;
   const JobProgress& progress_;
@@ -62,6 +64,7 @@ class StragglerPolicy {
   SchedulerCounters& counters_;
   const RunLengths& lengths_;
   WorkerQueues& queues_;
+  const WorkerChoice& choice_;
   ReadTracker& reads_;
   ReadAssigner& assigner_;
   AttemptTracker& attempts_;

@@ -41,10 +41,6 @@ base::Duration get_max_overrun(const RecentDurations& durations, size_t prior_at
          (1 << std::min(prior_attempt_count, kMaxDoublingCount));
 }
 
-bool is_stalled_between_units(const WorkerState& worker, base::TimePoint now) {
-  return now - worker.progressed_at > rpc::kReassignmentDeadline / 2 && worker.is_between_units();
-}
-
 double get_ratio(base::Duration duration, base::Duration typical_duration) {
   return std::min<double>(
       base::to_seconds(duration + 1ms) / base::to_seconds(typical_duration + 1ms),
@@ -220,7 +216,7 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
     overrun = now - prediction.delayed_since - expected_time;
     prediction.misses_deadline =
         overrun > get_max_overrun(compute_times_, attempt.prior_attempt_count) ||
-        is_stalled_between_units(worker, now);
+        worker.is_stalled_between_units(now);
     prediction.is_overdue = attempt.phase == pb::ATTEMPT_COMPUTING &&
                             attempt.prior_attempt_count == 0 && !prediction.is_uncertain &&
                             overdue_fraction_ <= kMaxOverdueFraction &&

@@ -5,12 +5,21 @@
 namespace spotps::coordinator {
 namespace {
 
+// A lost unit that waits for a longer one misses the deadline, since a silence takes time to
+// notice.
+constexpr base::Duration kMaxShortUnitTime = rpc::kReassignmentDeadline * 4 / 5;
+// A spare costs at most a quarter of the rate.
+constexpr int kMinWorkerCountWithSpare = 4;
+
+bool is_excluded(const WorkerState& worker) {
+  return worker.failures && worker.failures->is_excluded;
+}
+
 // Returns whether the worker is new and idle. Its predecessor may have been revoked or have
 // crashed.
 bool is_untried(const WorkerState& worker) {
   return worker.committed_unit_count == 0 && worker.attempts.empty() && worker.fault_count == 0 &&
-         !worker.has_lost_units && !worker.has_unresponsive_server &&
-         !(worker.failures && worker.failures->is_excluded);
+         !worker.has_lost_units && !worker.has_unresponsive_server && !is_excluded(worker);
 }
 
 // Returns whether the worker's next task decides on its exclusion. If that task fails, the failure
@@ -22,9 +31,60 @@ bool awaits_verdict(const WorkerState& worker) {
 
 }  // namespace
 
+bool WorkerChoice::needs_spare() {
+  if (context_.fixed_assignment || progress_.is_loading()) return false;
+  const base::Duration unit_time = context_.timing.get_typical_compute_time();
+  // The first units may be long. The spare must get one before a hang of the others pauses the job.
+  const bool may_be_long = unit_time == base::Duration{0} && !progress_.requires_preparation() &&
+                           context_.now - context_.started_at < context_.options.outage_timeout / 2;
+  if (unit_time <= kMaxShortUnitTime && !may_be_long) return false;
+  int healthy_count = 0;
+  return std::ranges::any_of(fleet_.get_workers(), [&](const auto& entry) {
+    const WorkerState& worker = entry.second;
+    return fleet_.is_eligible(worker) && fleet_.is_available(worker) && worker.fault_count == 0 &&
+           !worker.failures && ++healthy_count == kMinWorkerCountWithSpare;
+  });
+}
+
+void WorkerChoice::choose_spare() {
+  if (!needs_spare()) {
+    spare_id_ = kNoWorker;
+    return;
+  }
+  const auto estimate_backlog = [this](const WorkerState* worker) {
+    return worker != nullptr && fleet_.is_eligible(*worker) && fleet_.is_available(*worker) &&
+                   fleet_.is_preferred(*worker) && worker->requests_unit != false
+               ? queues_.estimate_backlog(*worker, protocol::kAllUnits.end) +
+                     // Before the first sample, only this tells a busy worker from an idle one.
+                     base::Duration(worker->attempts.size())
+               : base::Duration::max();
+  };
+  const WorkerState* spare = fleet_.find_worker(spare_id_);
+  base::Duration min_backlog = estimate_backlog(spare);
+  if (min_backlog == base::Duration::max()) spare_id_ = kNoWorker;
+  for (const auto& [worker_id, worker] : fleet_.get_workers()) {
+    if (min_backlog == base::Duration{0}) break;
+    if (const base::Duration backlog = estimate_backlog(&worker); backlog < min_backlog) {
+      min_backlog = backlog;
+      spare_id_ = worker_id;
+    }
+  }
+}
+
 bool WorkerChoice::accepts_units(const WorkerState& worker, UnitRange units,
                                  const RetryState& retry) {
+  const bool may_use_spare =
+      units.begin < retry.aborted_end || leases_.get_runs().find(units.begin) != nullptr;
+  if (is_spare(worker) && !may_use_spare) return false;
   if (!retry.is_retry) return true;
+  // An assignment would bind the units to a worker that is busy for long.
+  if (const WorkerState* spare = fleet_.find_worker(spare_id_);
+      spare != nullptr && spare != &worker && may_use_spare && progress_.requires_preparation() &&
+      fleet_.can_read(*spare) &&
+      queues_.estimate_backlog(*spare, protocol::kAllUnits.end) == base::Duration{0} &&
+      accepts_units(*spare, units, retry)) {
+    return false;
+  }
   const auto has_suspect = std::bind_front(&FailurePolicy::has_suspect, &context_.failure_policy);
   if (has_suspect(units)) {
     has_held_suspects_ |= context_.failure_policy.are_suspects_held(context_.now);
@@ -45,9 +105,16 @@ bool WorkerChoice::accepts_units(const WorkerState& worker, UnitRange units,
   // A failed read makes its whole split a retry, so the job may have no other units left.
   if (progress_.requires_preparation() && awaits_verdict(worker) && !retry.interrupted_at)
     return true;
+  // Bad workers can fail the whole window, which leaves no other unit to show that one has
+  // recovered.
+  if (is_excluded(worker) && !progress_.requires_preparation() && !retry.interrupted_at &&
+      !has_suspect(units) && !worker.has_attempt(units) &&
+      progress_.get_numbering().get_unit(units.begin).clock > progress_.get_min_clock() + 1) {
+    return true;
+  }
   const auto can_retry = [&](const WorkerState* candidate) {
     return candidate != nullptr && fleet_.is_preferred(*candidate) &&
-           !candidate->has_attempt(units);
+           !candidate->has_attempt(units) && (may_use_spare || !is_spare(*candidate));
   };
   const auto is_candidate = [&](const WorkerState* candidate) {
     return can_retry(candidate) && !retry.avoids_worker(candidate->id);
@@ -100,9 +167,10 @@ std::optional<UnitRange> WorkerChoice::find_unassigned_units(const WorkerState& 
     }
     if (accepts_units(worker, units, entry->value)) return units;
     first_index = units.end;
-    // The last range has the units that no worker has had yet.
+    // The last range has the units that no worker has had yet, and follows the least urgent retry.
     if (++candidate_count == kMaxCandidateCount) {
-      first_index = std::max(first_index, std::prev(ranges.end())->second.units.begin);
+      first_index = std::max(
+          first_index, std::prev(ranges.end(), is_excluded(worker) ? 2 : 1)->second.units.begin);
     }
   }
   return std::nullopt;

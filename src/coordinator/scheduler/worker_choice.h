@@ -15,6 +15,11 @@ class WorkerChoice {
                LeaseTable& leases, WorkerQueues& queues)
       : context_(context), progress_(progress), fleet_(fleet), leases_(leases), queues_(queues) {}
 
+  // While units are long, one worker is the spare, and takes only retries and backups. It is the
+  // one that will be free first. Call it before grants. See journal/spare-worker.md.
+  void choose_spare();
+  bool is_spare(const WorkerState& worker) const { return worker.id == spare_id_; }
+
   // A retry goes to a preferred worker, or to any if the fleet has none for it. The same holds
   // among those for a worker that has committed, if the retry needs one. It may be an avoided
   // worker if no other has committed: has_healthier_worker relies on such a worker receiving the
@@ -35,11 +40,14 @@ class WorkerChoice {
   void release_held_suspects();
 
  private:
+  bool needs_spare();
+
   SchedulerContext& context_;
   const JobProgress& progress_;
   WorkerFleet& fleet_;
   LeaseTable& leases_;
   WorkerQueues& queues_;
+  WorkerId spare_id_ = kNoWorker;
   bool has_held_suspects_ = false;
 };
 

@@ -31,10 +31,16 @@ void WorkerQueues::dequeue_worker(WorkerState& worker) {
 
 std::optional<uint32_t> WorkerQueues::count_busy_slots(const WorkerState& worker) const {
   if (!fleet_.is_eligible(worker) || !fleet_.is_available(worker)) return std::nullopt;
+  // Only the next report tells whether a queued attempt has met the request.
+  if (worker.requests_unit &&
+      (!*worker.requests_unit ||
+       std::ranges::count(worker.attempts, pb::ATTEMPT_QUEUED, &AttemptState::phase) > 0)) {
+    return std::nullopt;
+  }
   uint32_t busy_count = 0;
   uint32_t finishing_count = 0;
   for (const AttemptState& attempt : worker.attempts) {
-    if (attempt.is_sending() || attempt.is_reserved) continue;
+    if (attempt.is_sending()) continue;
     ++busy_count;
     if (context_.timing.get_time_to_next_grant(worker, attempt, context_.now) ==
         base::Duration{0}) {

@@ -41,8 +41,6 @@ struct AttemptState {
   size_t prior_attempt_count = 0;  // See StragglerPolicy::count_prior_attempts.
   bool is_retry = false;           // The unit has had another attempt.
   bool is_late = false;            // needs_backup was true at the last tick.
-  // It is queued behind a long computation, and moves to any worker that is free sooner.
-  bool is_reserved = false;
   // Its worker is late between units. Of its run's attempts, only the first to start is kept.
   bool is_start_overdue = false;
   pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
@@ -135,7 +133,8 @@ struct WorkerState {
   bool is_draining = false;
   bool is_silent = false;
   bool is_stalled = false;
-  bool has_missed_grant = false;  // See WorkerReport.
+  bool has_missed_grant = false;      // See WorkerReport.
+  std::optional<bool> requests_unit;  // See WorkerReport.
   bool has_unresponsive_server = false;
   // Failures and stalls since the last commit.
   uint32_t fault_count = 0;
@@ -162,9 +161,7 @@ struct WorkerState {
   }
 
   bool has_attempt(protocol::UnitRange units) const {
-    return std::ranges::any_of(attempts, [units](const AttemptState& attempt) {
-      return attempt.units == units && !attempt.is_reserved;
-    });
+    return std::ranges::count(attempts, units, &AttemptState::units) > 0;
   }
 
   // Returns whether queued attempts wait for no other, so that no unit's length explains the delay.
@@ -172,6 +169,10 @@ struct WorkerState {
     return !has_aborted_attempt && std::ranges::all_of(attempts, [](const AttemptState& attempt) {
       return attempt.phase == pb::ATTEMPT_QUEUED;
     });
+  }
+
+  bool is_stalled_between_units(base::TimePoint now) const {
+    return now - progressed_at > rpc::kReassignmentDeadline / 2 && is_between_units();
   }
 
   bool is_computing() const {

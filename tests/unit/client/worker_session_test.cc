@@ -244,6 +244,29 @@ TEST_F(WorkerSessionTest, ReportsAMissedGrantUntilItAsksForAUnit) {
   EXPECT_FALSE(take_last_report().has_missed_grant());
 }
 
+TEST_F(WorkerSessionTest, ReportsItsRequestsOnlyAfterALongGapBetweenUnits) {
+  const auto finish_attempt = [this](protocol::AttemptId attempt_id, base::Duration gap) {
+    session_.release_attempt(attempt_id);
+    run_with_heartbeats(gap);
+  };
+  start_attempt(1);
+  finish_attempt(1, 2s);
+  EXPECT_FALSE(take_last_report().has_requests_unit());
+  EXPECT_FALSE(session_.start_next_attempt());
+  network_.run_for(1ms);
+  EXPECT_TRUE(take_last_report().requests_unit());
+
+  start_attempt(2);
+  finish_attempt(2, 600ms);
+  EXPECT_FALSE(session_.start_next_attempt(protocol::kLoadClock, protocol::kLoadClock));
+  network_.run_for(1ms);
+  const pb::WorkerReport report = take_last_report();
+  EXPECT_TRUE(report.has_requests_unit() && !report.requests_unit());
+  EXPECT_FALSE(session_.start_next_attempt());
+  network_.run_for(1ms);
+  EXPECT_FALSE(take_last_report().has_requests_unit());
+}
+
 TEST_F(WorkerSessionTest, RepeatsACommitAcrossAFailover) {
   const SentMessage commit = run_until_commit(1);
   network_.break_connection(coordinator_.connection);

@@ -101,6 +101,21 @@ TEST(FailurePolicyTest, BadWorkersThatJoinFirstAreExcludedUntilTheyRecover) {
   EXPECT_EQ(fleet.get_status().excluded_worker_count(), kBadWorkerCount - 1);
 }
 
+TEST(FailurePolicyTest, ExcludedWorkerRecoversInTimeAlthoughTheWindowHasOnlyRetries) {
+  // One healthy worker takes 16 s for a clock.
+  for (base::Duration recovery_time = 100s; recovery_time < 116s; recovery_time += 4s) {
+    SCOPED_TRACE(recovery_time / 1s);
+    FleetSimulation fleet({.worker_count = 21});
+    for (size_t index = 1; index < 21; ++index)
+      fleet.get_worker(index).fails_unit = fail_every_unit;
+    fleet.run_for(recovery_time);
+    ASSERT_EQ(fleet.get_status().excluded_worker_count(), 20);
+    fleet.get_worker(1).fails_unit = nullptr;
+    fleet.run_for(6s);
+    EXPECT_EQ(fleet.get_status().excluded_worker_count(), 19);
+  }
+}
+
 TEST(FailurePolicyTest, RestartedBadWorkersStayExcludedAfterTheHealthyOneIsRevoked) {
   FleetSimulation fleet({.worker_count = 5, .partition_count = 8});
   for (size_t index = 1; index < 5; ++index) fleet.get_worker(index).fails_unit = fail_every_unit;

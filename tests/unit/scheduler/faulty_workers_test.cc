@@ -292,7 +292,7 @@ TEST(FaultyWorkersTest, BackupStartsInTimeAmongShortUnitsWithLongGaps) {
   double max_wait_seconds = 0;
   for (const Worker::Attempt& attempt : attempts)
     max_wait_seconds = std::max(max_wait_seconds, start_seconds.at(attempt.unit) - stall_seconds);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_wait_seconds, 10), "");
+  EXPECT_LT(max_wait_seconds, 10);
 }
 
 TEST(FaultyWorkersTest, GrantedUnitWaitsForAtMostOneGapBetweenUnits) {
@@ -456,53 +456,62 @@ TEST(FaultyWorkersTest, KilledUnitMovesInTimeWhileAllWorkersComputeLongUnits) {
   fleet.kill_worker(fleet.get_worker(0));
   fleet.run_for(60s);
   const double seconds = fleet.take_measurements().counters.max_reassignment_seconds();
-  EXPECT_LT(seconds, 25);
-  // Known issue: journal/bugs/killed-unit-waits-for-busy-workers.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(seconds, 10), "");
+  EXPECT_LT(seconds, 10);
 }
 
-TEST(FaultyWorkersTest, LostUnitIsNextOnALiveWorkerInTimeWhileAllWorkersComputeLongUnits) {
-  for (const base::Duration fault_time : {2s, 77s}) {
-    for (const std::string_view fault : {"kill", "silence", "block", "kill_twice"}) {
-      // Until a unit has finished, a blocked thread cannot be told from a unit that sleeps.
-      if (fault == "block" && fault_time < 25s) continue;
-      SCOPED_TRACE(fmt::format("{} after {} s", fault, fault_time / 1s));
-      FleetSimulation fleet({.worker_count = 5,
-                             .partition_count = 8,
-                             .get_unit_time = [](protocol::UnitId) { return 25s; }});
-      fleet.run_for(fault_time);
-      Worker& victim = fleet.get_worker(0);
-      const protocol::UnitId lost_unit = victim.attempts.front().unit;
-      const auto find_owner = [&]() -> Worker* {
-        for (size_t index = 1; index < 5; ++index) {
-          Worker& worker = fleet.get_worker(index);
-          if (worker.is_alive && worker.attempts.size() == 2 &&
-              worker.attempts[1].unit == lost_unit) {
-            return &worker;
-          }
+TEST(FaultyWorkersTest, SpareStartsALostUnitInTimeWhileTheOthersComputeLongUnits) {
+  for (const auto& [thread_count, prepares_runs] :
+       {std::pair(1U, false), {4U, false}, {1U, true}}) {
+    for (const base::Duration fault_time : {2s, 12s, 77s, 110s}) {
+      for (const std::string_view fault : {"kill", "silence", "block", "kill_twice"}) {
+        // Until a unit has finished, a blocked thread cannot be told from a unit that sleeps.
+        if (fault == "block" && fault_time < 25s) continue;
+        if (prepares_runs && fault_time < 50s) continue;  // The spare follows the first units.
+        SCOPED_TRACE(fmt::format("{} after {} s, {} threads, prepares_runs {}", fault,
+                                 fault_time / 1s, thread_count, prepares_runs));
+        FleetOptions options{.worker_count = 5,
+                             .thread_count = thread_count,
+                             .partition_count = 8 * thread_count,
+                             .get_unit_time = [](protocol::UnitId) { return 25s; }};
+        options.scheduling.set_prepares_runs(prepares_runs);
+        FleetSimulation fleet(options);
+        fleet.run_for(fault_time);
+        std::set<protocol::UnitId> lost_units;
+        fleet.on_computation = [&](Worker&, protocol::UnitId unit) { lost_units.erase(unit); };
+        for (int count = fault == "kill_twice" ? 2 : 1; count > 0; --count) {
+          size_t index = 0;
+          while (fleet.get_worker(index).attempts.empty()) ++index;
+          Worker& victim = fleet.get_worker(index);
+          for (const Worker::Attempt& attempt : victim.attempts) lost_units.insert(attempt.unit);
+          victim.is_silent = fault == "silence";
+          if (fault == "block") fleet.block_worker(victim);
+          if (fault.starts_with("kill")) fleet.kill_worker(victim);
+          fleet.run_for(5s);
+          EXPECT_THAT(lost_units, ::testing::IsEmpty());
+          fleet.add_worker();  // It becomes the spare.
+          fleet.run_for(2s);
         }
-        return nullptr;
-      };
-      victim.is_silent = fault == "silence";
-      if (fault == "block") fleet.block_worker(victim);
-      if (fault.starts_with("kill")) fleet.kill_worker(victim);
-      fleet.run_for(7s);
-      if (fault == "kill_twice") {
-        ASSERT_NE(find_owner(), nullptr);
-        fleet.kill_worker(*find_owner());
       }
-      fleet.run_for(3s);
-      EXPECT_NE(find_owner(), nullptr);
+    }
+  }
+}
 
-      // A worker that is free before the owner takes the unit over.
+TEST(FaultyWorkersTest, OnlyLongUnitsOnAtLeastFourWorkersLeaveOneIdle) {
+  for (const auto& [unit_time, worker_count, busy_count] :
+       {std::tuple(7s, 5U, 5), {9s, 3U, 3}, {9s, 4U, 3}, {9s, 12U, 11}}) {
+    for (const bool prepares_runs : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} s units, {} workers, prepares_runs {}", unit_time / 1s,
+                               worker_count, prepares_runs));
+      FleetOptions options{.worker_count = worker_count,
+                           .get_unit_time = [time = unit_time](protocol::UnitId) { return time; }};
+      options.scheduling.set_prepares_runs(prepares_runs);
+      FleetSimulation fleet(options);
+      fleet.run_for(10 * unit_time);
       fleet.take_measurements();
-      const Worker& new_worker = fleet.add_worker();
-      fleet.run_for(1s);
-      ASSERT_EQ(new_worker.attempts.size(), 1);
-      if (fault == "kill_twice") continue;
-      EXPECT_EQ(new_worker.attempts[0].unit, lost_unit);
-      EXPECT_EQ(find_owner(), nullptr);
-      EXPECT_GE(fleet.take_measurements().counters.max_reassignment_seconds(), 9);
+      fleet.run_for(20 * unit_time);
+      const auto measurements = fleet.take_measurements();
+      EXPECT_NEAR(measurements.efficiency * worker_count, busy_count, 0.01 * worker_count);
+      EXPECT_EQ(measurements.repeated_fraction, 0);
     }
   }
 }

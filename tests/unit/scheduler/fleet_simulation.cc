@@ -241,6 +241,7 @@ void FleetSimulation::handle_commit(Worker& worker, protocol::AttemptId attempt_
 
 void FleetSimulation::send_heartbeat(Worker& worker) {
   if (!worker.is_alive) return;
+  if (!worker.is_silent) start_next_attempt(worker);  // A test may have set starts_attempts.
   send_report(worker);
   schedule(kHeartbeatInterval, [this, &worker] { send_heartbeat(worker); });
 }
@@ -250,8 +251,7 @@ void FleetSimulation::send_report(Worker& worker) {
   worker.next_report.set_sequence(report.sequence() + 1);
   if (worker.is_silent || is_message_lost()) return;
   report.set_draining(worker.is_draining);
-  worker.has_missed_grant &= !worker.starts_attempts;
-  report.set_has_missed_grant(worker.has_missed_grant);
+  worker.requests.fill_report(report);
   if (worker.reaches_servers) worker.unanswered_since.reset();
   if (options_.reports_unresponsive_servers && worker.unanswered_since &&
       now_ - *worker.unanswered_since >= rpc::kReplyTimeout) {
@@ -316,7 +316,7 @@ void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& upd
       find_attempt(worker, attempt.id)->is_revoked |= is_revoked;
     } else if (is_revoked ||
                (attempt.phase == pb::ATTEMPT_QUEUED && (is_recalled || worker.is_draining))) {
-      worker.has_missed_grant |= is_revoked && attempt.phase == pb::ATTEMPT_QUEUED;
+      if (is_revoked && attempt.phase == pb::ATTEMPT_QUEUED) worker.requests.record_missed_grant();
       worker.next_report.add_released_attempt_ids(attempt.id);
       drop_attempt(worker, attempt.id);
       has_changed = true;
@@ -337,7 +337,15 @@ void FleetSimulation::start_next_attempt(Worker& worker) {
     if (attempt.phase != pb::ATTEMPT_QUEUED) continue;
     if (next_attempt == nullptr || attempt.unit < next_attempt->unit) next_attempt = &attempt;
   }
-  if (next_attempt == nullptr || busy_count == options_.thread_count) return;
+  if (busy_count == options_.thread_count) return;
+  const bool is_idle = std::ranges::all_of(worker.attempts, [](const Worker::Attempt& attempt) {
+    return attempt.phase == pb::ATTEMPT_QUEUED;
+  });
+  const bool is_report_due = worker.requests.record_request(next_attempt != nullptr, is_idle, now_);
+  if (next_attempt == nullptr) {
+    if (is_report_due) send_report(worker);
+    return;
+  }
   start_pull(worker, *next_attempt);
   start_next_attempt(worker);
 }
@@ -417,6 +425,7 @@ void FleetSimulation::drop_attempt(Worker& worker, protocol::AttemptId attempt_i
 void FleetSimulation::erase_attempt(Worker& worker, protocol::AttemptId attempt_id) {
   const Worker::Attempt* attempt = find_attempt(worker, attempt_id);
   if (attempt == nullptr) return;
+  if (attempt->phase != pb::ATTEMPT_QUEUED) worker.requests.record_attempt_end(now_);
   worker.input.end_attempt(get_units(*attempt), attempt_id, /*keeps_run=*/attempt->is_revoked);
   std::erase_if(worker.attempts, [&](const auto& other) { return other.id == attempt_id; });
 }

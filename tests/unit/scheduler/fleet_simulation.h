@@ -5,6 +5,7 @@
 #include <random>
 
 #include "client/held_input.h"
+#include "client/unit_requests.h"
 #include "coordinator/scheduler/scheduler.h"
 
 namespace spotps::coordinator {
@@ -95,7 +96,7 @@ class FleetSimulation {
     };
     WorkerId id = kNoWorker;
     std::vector<Attempt> attempts;
-    bool has_missed_grant = false;
+    client::UnitRequests requests;
     pb::WorkerReport next_report;
     client::HeldInput input;
     protocol::RangeMap<SimulatedRead> reads;
