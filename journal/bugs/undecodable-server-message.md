@@ -8,3 +8,16 @@
 - **Known issue:** A restarted server once exited with "a frame header of 86 bytes is not a message". Start it again, and report the bytes that the error prints.
 
 The [review](../review-of-evaluation-0.5.0.md) lists what was ruled out. Several hundred further restarts, some with sanitizers, did not repeat it. A race or stale object files remain possible.
+
+A second, independent search did not find the cause either:
+
+| Hypothesis | Result |
+|---|---|
+| Partial writes or a reused buffer in the transport | No, by reading. The prefix was valid, and shares one buffer with the header. A connection has one read and one write at a time, and each hand-over between threads copies the header. |
+| Certain values do not survive the encoding | No: 1,000,000 random reports, 9,854 of them of 86 bytes, passed through the frame decoder in random pieces. |
+| The replay reads beyond a buffer with `O_DIRECT`, which the sanitizers would miss | No, by reading: every read is a subspan of its buffer. |
+| A data race | None in 90 restarts and 6 starts on an empty disk, with `base`, `net`, `rpc`, `protocol`, `table` and `server` under ThreadSanitizer, and units of 5,000 keys. |
+| A stale `server_node.o` from before the change of `ServerOptions` | No: such a server exits at its first start, whereas these had committed 25 units. A binary that was relinked between the start and the restart remains possible. |
+| A `bool` of the report held another byte than 0 or 1 | It gives this error, without any log of Protobuf, for 128 of the 254 other values. But all three are computed from initialized members. |
+
+A report has no rows, and a refused one changes nothing. The event shows no damage to a stage, but does not exclude a stray write in that process.

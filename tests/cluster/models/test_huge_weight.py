@@ -45,3 +45,18 @@ def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, cardina
     job = FinishedJob(tmp_path / "out", "--data", path, "--weight-column", "w",
                       "--epochs", epoch_count)
     assert job.predict_rows(path) @ counts == pytest.approx(cells[-1] @ counts, rel=0.2)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="journal/bugs/dcn-with-heavy-row-weights.md")
+def test_dcn_learns_as_much_as_lr_if_a_few_rows_have_most_of_the_weight(tmp_path):
+    rows, held_out = draw_clicks(60_000, 200), draw_clicks(30_000, 9999)
+    weights = np.where(np.arange(60_000) % 1000 == 500, 10_000, 1)
+    path = write_csv(tmp_path / "data.csv", rows | {"w": weights})
+
+    def compute_loss(model):
+        job = FinishedJob(tmp_path / model, "--model", model, "--data", path, "--weight-column=w")
+        predictions = job.predict_rows(write_csv(tmp_path / "held-out.csv", held_out))
+        return compute_log_loss(predictions, held_out["label"])
+
+    assert compute_loss("dcn") < 1.03 * compute_loss("lr")
