@@ -15,7 +15,7 @@ struct SchedulerOptions {
   // The period at which the caller must call Scheduler::tick.
   base::Duration tick_interval = std::chrono::milliseconds(20);
   // A worker's next attempt is granted this long before its running one is expected to end. A
-  // job with a max_pipeline_depth spaces its grants by their compute time instead.
+  // job with a max_pipeline_depth has no such delay.
   base::Duration grant_lead_time = std::chrono::milliseconds(80);
   // The most compute time that a run of several units should take.
   base::Duration run_time = std::chrono::milliseconds(250);

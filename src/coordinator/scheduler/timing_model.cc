@@ -288,15 +288,13 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadStat
 std::optional<base::Duration> TimingModel::get_time_to_next_grant(const WorkerState& worker,
                                                                   const AttemptState& attempt,
                                                                   base::TimePoint now) const {
-  const base::Duration expected_time = attempt.units.size() * get_expected_time(worker);
-  base::Duration remaining_time = expected_time - attempt.get_compute_time(now);
+  base::Duration remaining_time =
+      attempt.units.size() * get_expected_time(worker) - attempt.get_compute_time(now);
   if (compute_times_.is_empty() || -remaining_time > get_attempt_time(attempt.units.size())) {
     return std::nullopt;
   }
-  // Both pulls take equally long, so the starts are one computation apart. A run that is early
-  // waits for the cores, which adds to the expected time and so delays later grants.
-  if (prefetches_pulls_)
-    return std::max(kZero, attempt.started_at + expected_time - options_.tick_interval - now);
+  // The times of pulls vary as much as a computation lasts, so a later grant would idle the cores.
+  if (prefetches_pulls_) return kZero;
   if (attempt.phase != pb::ATTEMPT_COMPUTING) remaining_time += get_typical_server_wait();
   return std::max(kZero, remaining_time - options_.grant_lead_time);
 }

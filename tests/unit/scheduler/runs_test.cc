@@ -79,16 +79,16 @@ TEST(RunsTest, PrefetchedRunsAreAShareOfTheLimitAlthoughExchangesAreLonger) {
               5, 1);
 }
 
-TEST(RunsTest, PrefetchingWorkerGetsItsNextRunWithoutReportingTheEndOfAPull) {
+TEST(RunsTest, PrefetchingWorkerGetsItsNextRunAtOnceUnlessItIsLate) {
   const SchedulerOptions options;
   const TimingModel timing(options, /*emulated_time=*/10ms, /*prefetches_pulls=*/true);
   const WorkerState worker{};
   AttemptState attempt{};
   attempt.units = {0, 8};
   attempt.phase = pb::ATTEMPT_PULLING;
-  const base::TimePoint grant_time = attempt.started_at + 80ms - options.tick_interval;
-  EXPECT_EQ(timing.get_time_to_next_grant(worker, attempt, grant_time - 5ms), 5ms);
-  EXPECT_EQ(timing.get_time_to_next_grant(worker, attempt, grant_time), 0ms);
+  EXPECT_EQ(timing.get_time_to_next_grant(worker, attempt, attempt.started_at), 0ms);
+  attempt.phase = pb::ATTEMPT_COMPUTING;
+  EXPECT_EQ(timing.get_time_to_next_grant(worker, attempt, attempt.listed_at + 1s), std::nullopt);
 }
 
 TEST(RunsTest, BadUnitInARunIsNamed) {
