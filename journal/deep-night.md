@@ -24,7 +24,7 @@ With more rows in flight, the rate stopped at 5.6M/s, or 400 MB/s for each serve
 ## Grants and run lengths
 
 The coordinator is not told when a pull ends. It granted a worker's next run a pull's time before the predicted end of the computation, but counted no compute time until a report showed that phase.
-With runs of 85 ms, the next report was usually that of the push, so pulls did not overlap with computations. Now a worker's runs start one compute time apart, which needs no report.
+With runs of 85 ms, the next report was usually that of the push, so pulls did not overlap with computations. The first fix started a worker's runs one compute time apart, which needs no report.
 Runs were also always of the greatest length, because the least was the time of an exchange; now they are the worker's share of the limit, down to a quarter of the greatest.
 
 M examples/s in the first 18 s of the job, almost without a ramp; each figure is one run:
@@ -36,6 +36,11 @@ M examples/s in the first 18 s of the job, almost without a ramp; each figure is
 | 500 | 5.6 | | 6.0; 5.9 |
 
 Shorter runs gained nothing here: they raised the bytes that workers send from 231 to 325 for each example, and the links were already full.
+With [fewer bits](sparse-wire.md), the same three settings gave 4.1 to 5.2, 5.6 and 6.1 to 6.2M/s. Running the computing threads under `SCHED_IDLE`, so that the network's threads preempt them, changed no latency.
+
+**Spacing lost to granting at once.** On 24 servers, a pull took 64 ms on average and 143 ms at p90, against 85 ms of computation, so a grant that is on time for the mean leaves the cores idle.
+Now a worker always has a second run if the limit allows, and workers with no run come first. One quarter-size job on Parquet alternated every 10 s: spaced 5.6, 5.9, 6.2, 6.0; at once 5.8, 6.3, 6.3, 6.5, 6.1M/s.
+A run then waits about 50 ms for the cores, within the same limit on rows in flight.
 
 ## Rounds
 
@@ -51,3 +56,26 @@ Shorter runs gained nothing here: they raised the bytes that workers send from 2
 | | 500 | 1/8, from 1/16 | 0.40440 | 42 |
 
 So 500 rounds cost a large job 0.07%, and a smaller one a whole term of the generator.
+
+[Centering the embeddings' gradients](deep-update-rule.md) removed that difference: 0.38820 at 100M rows and 500 rounds.
+
+## The first whole night
+
+At `918f0603`, with 500 rounds and a ramp of 1/8: the last commit came after 236 s, at a steady 18M examples/s and at most 21M.
+
+- **The last 13% of the rows took 77 s.** A taper also keeps a unit from starting until the oldest uncommitted one is at most as far behind it as the job's end is ahead. A worker trains a part of a file in order,
+  for about 5 s, so each halving of the remaining rows took that long. Generated rows have no parts, and did not show it. `dcn`'s rates decay anyway, so it now has no taper.
+- **The staleness window stopped the fleet twice, for about 6 s,** behind slow workers. It is now a quarter of the job, instead of a sixth.
+
+  | `split_ablations dcn`, three seeds | Seconds |
+  |---|---|
+  | 25 clocks, with the taper | 197, 205, 202 |
+  | Without it | 131, 132, 136 |
+  | 16 clocks (chosen) | 129, 130, 129 |
+  | 12 clocks | 127, 129, 133 |
+
+- **Pulls queued behind applies:** 4 ms inside a server at the median, but 20 to 68 ms at p90, and a pull waits for all 24. Reads now overtake them.
+- **The export went through the submitter, and the run was stopped at 330 s.** Each server had another MinIO machine as its endpoint, which the submitter cannot know to be one store. Give all the same host name.
+
+A warm-started second night was stopped after a third of its rows. At 65 s, the zone with the active coordinator was cut off, with 8 servers and 58 workers.
+Commits stopped for 1.3 s, the slowest reassignment took 2.4 s, no healthy server was evicted, and every shard had two replicas again after 30 s.
