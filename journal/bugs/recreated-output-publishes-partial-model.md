@@ -16,3 +16,5 @@ and they are missing if the directory was replaced. The export that loses its di
 
 **Cost:** two renames of a directory and one for each part that passes through the submitter. That is on the main job's path, and
 was not timed.
+
+The tester's original script no longer reaches its trigger. It delayed the publication by a slow read of `--validation`, which is now copied at submission. The test delays the check of the input instead.

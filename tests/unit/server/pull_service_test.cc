@@ -45,11 +45,14 @@ TEST_F(PullServiceTest, SmallPullsDoNotStarveOneThatExceedsTheReplyBudget) {
   ASSERT_FALSE(replies_.contains(request_id));
   std::vector<uint64_t> small_request_ids;
   for (int count = 0; count < 300; ++count) {
+    is_disk_paused_ = count % 20 != 7;  // Measurements end between two maintenance rounds.
     small_request_ids.push_back(send_pull(0));
     run_for(std::chrono::milliseconds(1));
   }
   ASSERT_TRUE(replies_.contains(request_id));
   EXPECT_EQ(replies_.at(request_id).payload.size(), keys.size() * sizeof(int64_t));
+  is_disk_paused_ = false;
+  run_for(std::chrono::milliseconds(200));
   for (const uint64_t small_id : small_request_ids) EXPECT_EQ(find_pulled_value(small_id), 0);
 }
 
