@@ -53,3 +53,5 @@ One further run never paused its first job, which had read an object before the 
 assignment in the first 0.5 s after a failover. A job with splits logs up to 50 counter records a second instead of one.
 
 At commit 01325cc6, one run of the bound 1 beside three other clusters on six cores had a reassignment of 16.1 s, and its oldest unit waited 33.2 s. Its values were right.
+
+[Seekable copies](../bounded-rereads.md) do not apply, since the shuffled job reads Parquet. With them, one run of the bound 1 on a machine with a load of 100 to 195 had a reassignment of 23.8 s, and its oldest unit waited 14.3 s.

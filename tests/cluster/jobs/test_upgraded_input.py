@@ -22,7 +22,7 @@ def test_lost_list_of_gzip_files_is_converted_with_the_schema_of_the_job(
     assert read_export(tmp_path / "out" / "model") == read_export(tmp_path / "expected")
 
 
-@pytest.mark.parametrize("release", ["0.4.0"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 @pytest.mark.parametrize("order", ["time", "shuffle"])
 def test_job_that_streamed_a_file_finishes_with_its_seekable_copy(
         extract_job, tmp_path, release, order):  # noqa: F811
