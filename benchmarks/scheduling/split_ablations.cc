@@ -30,7 +30,7 @@ std::function<void(FleetOptions&)> add_fast_store(
 
 // `dcn` on machines of 4 cores, in units of 1,465 rows. The time of a pull is part of the
 // computation.
-std::function<void(FleetOptions&)> use_deep_model(protocol::Clock clock_count,
+std::function<void(FleetOptions&)> use_deep_night(protocol::Clock clock_count,
                                                   double taper_fraction) {
   return [=](FleetOptions& options) {
     constexpr uint32_t kSplitCount = 2400;
@@ -98,10 +98,10 @@ std::vector<Variant> list_variants() {
   };
   const auto vary_deep_speeds = [](FleetSimulation& fleet) { vary_speeds(fleet, 200); };
   return {
-      {"dcn, 25 clocks, taper", 200, 1, use_deep_model(25, 1), vary_deep_speeds},
-      {"dcn, 25 clocks", 200, 1, use_deep_model(25, 0), vary_deep_speeds},
-      {"dcn, 16 clocks", 200, 1, use_deep_model(16, 0), vary_deep_speeds},
-      {"dcn, 12 clocks", 200, 1, use_deep_model(12, 0), vary_deep_speeds},
+      {"dcn, 25 clocks, taper", 200, 1, use_deep_night(25, 1), vary_deep_speeds},
+      {"dcn, 25 clocks", 200, 1, use_deep_night(25, 0), vary_deep_speeds},
+      {"dcn, 16 clocks", 200, 1, use_deep_night(16, 0), vary_deep_speeds},
+      {"dcn, 12 clocks", 200, 1, use_deep_night(12, 0), vary_deep_speeds},
       {"measured fleet, 25 x 8", 25, 8, use_measured_fleet, add_measured_faults(25)},
       {"measured fleet, 200 x 1", 200, 1, use_measured_fleet, add_measured_faults(200)},
       {"measured fleet, 800 x 1", 800, 1, delay_first_packets, add_measured_faults(800)},
