@@ -166,3 +166,5 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
 - [Review of the servers' admission and narrow rows for 0.5.0](review-of-servers-0.5.0.md)
 - [Review of evaluation, shared tables and the job queue for 0.5.0](review-of-evaluation-0.5.0.md)
+- [Workers predict a deep model's validation rows](validation-on-workers.md)
+- [Warm starts, restores and shard copies at size](transfer-rates.md)

@@ -50,3 +50,6 @@ and its checkpoints had just started when the 60 MiB of that restart had been re
 **Fix:** a restart [skips the part of each segment](../incremental-checkpoints.md#interrupted-replays) that the checkpoints cover.
 
 After the fix, one of three runs of `large_updates` on an overloaded machine [still stalled for 12.1 s](../independent-check-of-0.5.0.md#finds), over three starts.
+
+On an idle 32-core machine, with six clusters at once, all three bounds passed with two seeds at `7e11a44d`; the longest stall was 3.5 s. What remains needs a machine
+on which a restart takes longer than the interval between the kills.

@@ -1,6 +1,7 @@
 #include "submit/planning/plan_network_job.h"
 
 #include <cmath>
+#include <future>
 
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/planner.h"
@@ -101,15 +102,21 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
   ASSIGN_OR_RETURN(pb::DcnSettings network,
                    models::dcn::plan_network(options.shape, workload.manifest(),
                                              options.initial_model ? &initial_network : nullptr));
+  // The scales read a sample of their own, and need the linear plan only for its reset keys.
+  const auto add_value_scales = [&] {
+    return models::dcn::add_value_scales(
+        workload.manifest(), models::dcn::count_fields(initial_network),
+        {spec.init_reset_keys().data(), static_cast<size_t>(spec.init_reset_keys_size())}, network);
+  };
+  std::future<Status> value_scales = std::async(
+      options.initial_model ? std::launch::deferred : std::launch::async, add_value_scales);
   pb::JobSpec linear_spec = spec;
   ASSIGN_OR_RETURN(const pb::Workload linear_job,
                    plan_linear_job(options, scratch_directory, workload, linear_spec));
+  if (options.initial_model) *spec.mutable_init_reset_keys() = linear_spec.init_reset_keys();
+  RETURN_IF_ERROR(value_scales.get());
   *workload.mutable_training() = linear_job.training();
   *workload.mutable_model()->mutable_value_ranges() = linear_job.model().value_ranges();
-  *spec.mutable_init_reset_keys() = linear_spec.init_reset_keys();
-  const std::span reset_keys(spec.init_reset_keys().data(), spec.init_reset_keys_size());
-  RETURN_IF_ERROR(models::dcn::add_value_scales(
-      workload.manifest(), models::dcn::count_fields(initial_network), reset_keys, network));
   if (!options.initial_model && !network.further_logit_offsets().empty()) {
     RETURN_IF_ERROR(measure_logit_offsets(workload, network));
   } else if (!options.initial_model) {
