@@ -13,6 +13,7 @@
 #include "data/file_inspection.h"
 #include "data/input_files.h"
 #include "data/input_segments.h"
+#include "data/label_grouping.h"
 #include "data/parallel_scan.h"
 #include "data/sample_windows.h"
 #include "data/synthetic/synthetic_spec.h"
@@ -27,30 +28,6 @@ constexpr uint64_t kFirstSampleByteCount = 16 << 10;
 constexpr uint64_t kMinSampledRowCount = 256;
 // The windows' bytes, with their dictionaries and decoders.
 constexpr uint64_t kWindowMemorySize = 5 * kTotalSampleWindowSize;
-
-// Tests whether labels are constant, or differ between consecutive rows by less than half of what
-// independent ones would.
-class LabelGroupingTest {
- public:
-  void add_label(double label) {
-    if (count_++ == 0) first_label_ = previous_label_ = label;
-    sum_ += label - first_label_;
-    square_sum_ += std::pow(label - first_label_, 2);
-    difference_square_sum_ += std::pow(label - std::exchange(previous_label_, label), 2);
-  }
-
-  bool is_grouped() const {
-    return count_ > 0 && difference_square_sum_ <= square_sum_ - sum_ * sum_ / count_;
-  }
-
- private:
-  uint64_t count_ = 0;
-  double first_label_ = 0;
-  double previous_label_ = 0;
-  double sum_ = 0;
-  double square_sum_ = 0;
-  double difference_square_sum_ = 0;
-};
 
 struct SampleTotals {
   RowCounts counts;
@@ -96,6 +73,7 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest,
   }
   const auto add_batch = [&](const ExampleBatch& batch) {
     totals.coverage.add_batch(batch);
+    totals.grouping_test.add_batch(batch);
     totals.feature_count += batch.keys.size();
     totals.has_values |= !batch.values.empty();
     totals.lacks_fields |= batch.fields.size() != batch.keys.size();
@@ -107,7 +85,6 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest,
         const double weight = batch.get_weight(row);
         totals.label_sum += weight * label;
         totals.weight_sum += weight;
-        totals.grouping_test.add_label(label);
       }
       update_min_label_index_count(std::span(batch.keys.data() + batch.row_offsets[row],
                                              batch.keys.data() + batch.row_offsets[row + 1]),
@@ -141,9 +118,10 @@ Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
   const std::vector<PositionRange> windows = list_sample_windows(manifest);
   if (windows.size() > 1 && has_remote_files(manifest)) base::prefault_heap(kWindowMemorySize);
   ASSIGN_OR_RETURN(SampleTotals totals, read_enough_samples(manifest, windows));
-  manifest.set_is_grouped_by_label(
-      totals.weight_sum == 0 ||
-      (manifest.label_type() != pb::LABEL_IGNORED && totals.grouping_test.is_grouped()));
+  manifest.set_is_grouped_by_label(totals.weight_sum == 0 ||
+                                   (manifest.label_type() != pb::LABEL_IGNORED &&
+                                    totals.grouping_test.is_first_label_grouped()) ||
+                                   totals.grouping_test.has_grouped_further_label());
   if (const auto new_windows = list_sample_windows(manifest); new_windows != windows) {
     ASSIGN_OR_RETURN(totals, read_enough_samples(manifest, new_windows));
   }

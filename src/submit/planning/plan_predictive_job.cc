@@ -201,6 +201,8 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
                                  ? options.epoch_count == 1
                                  : workload.manifest().label_type() != pb::LABEL_REAL;
   JobOptions search_options = options;
+  // The search trains only the first label, so it would miss what time order does to the others.
+  if (!options.order && sample.has_grouped_further_label) search_options.order = RowOrder::kShuffle;
   if (options.initial_model && workload.manifest().label_type() == pb::LABEL_REAL) {
     add_initial_rows(*options.initial_model, workload, key_scales, spec, sample);
     if (const float scale = shrink_initial_rows(workload.model().factor_count(), sample);

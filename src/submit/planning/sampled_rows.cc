@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/heap_prefault.h"
 #include "data/input_segments.h"
+#include "data/label_grouping.h"
 #include "models/input_sample.h"
 #include "models/training/normalization.h"
 
@@ -47,13 +48,17 @@ void append_rows_of_users(const data::ExampleBatch& batch, double user_fraction,
   }
 }
 
-Status append_probes(const pb::Manifest& manifest, double row_count, double user_fraction,
-                     models::ExampleCollector& collector, models::UnitExamples& examples) {
-  return models::read_probes(manifest, kProbeCount,
-                             std::max<size_t>(row_count / user_fraction / kProbeCount, 2),
-                             [&](const data::ExampleBatch& probe) {
-                               append_rows_of_users(probe, user_fraction, collector, examples);
-                             });
+// Returns whether the probes are grouped by a label after the first.
+Result<bool> append_probes(const pb::Manifest& manifest, double row_count, double user_fraction,
+                           models::ExampleCollector& collector, models::UnitExamples& examples) {
+  data::LabelGroupingTest grouping_test;
+  RETURN_IF_ERROR(models::read_probes(
+      manifest, kProbeCount, std::max<size_t>(row_count / user_fraction / kProbeCount, 2),
+      [&](const data::ExampleBatch& probe) {
+        append_rows_of_users(probe, user_fraction, collector, examples);
+        if (probe.get_label_count() > 1) grouping_test.add_batch(probe);
+      }));
+  return grouping_test.has_grouped_further_label();
 }
 
 // Returns the root mean square of the nonzero values, each limited to 1.
@@ -206,17 +211,20 @@ Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOption
   models::ExampleCollector collector;
   collector.reserve_keys(feature_count / kTypicalOccurrenceCount);
   collector.start_examples(examples);
-  RETURN_IF_ERROR(append_probes(manifest, row_count, user_fraction, collector, examples));
+  ASSIGN_OR_RETURN(sample.has_grouped_further_label,
+                   append_probes(manifest, row_count, user_fraction, collector, examples));
   // A first column with few values gives a sample of quite another size, and a biased one.
   if (user_fraction < 1 && std::abs(examples.get_row_count() - row_count) > row_count / 2) {
     user_fraction = 1;
     collector.start_examples(examples);
-    RETURN_IF_ERROR(append_probes(manifest, row_count, user_fraction, collector, examples));
+    ASSIGN_OR_RETURN(sample.has_grouped_further_label,
+                     append_probes(manifest, row_count, user_fraction, collector, examples));
   }
   sample.input_row_count = examples.get_row_count();
   if (options.validation) {
     const Status status =
-        append_probes(*options.validation, row_count / 2, user_fraction, collector, examples);
+        append_probes(*options.validation, row_count / 2, user_fraction, collector, examples)
+            .status();
     if (!status.ok()) return make_error(status.code(), "--validation: {}", status.message());
   }
   RETURN_IF_ERROR(collector.finish_examples(options.has_intercept, examples));
@@ -231,7 +239,7 @@ bool is_grouped_by_label(const SampledRows& sample) {
   for (size_t row = 1; row < labels.size(); ++row) {
     excess_sum += std::pow(labels[row] - labels[row - 1], 2) - std::pow(labels[row] - mean, 2);
   }
-  return excess_sum < 0;
+  return excess_sum < 0 || sample.has_grouped_further_label;
 }
 
 void merge_singleton_keys(SampledRows& sample) {

@@ -21,6 +21,8 @@ struct SampledRows {
   size_t input_row_count = 0;
   // This many first keys stand for keys that occur once, and must not be trained.
   size_t merged_key_count = 0;
+  // Of the input. examples has only the first label.
+  bool has_grouped_further_label = false;
   InitialRows initial_rows;  // Where the search's trials start. Only for ratings.
 };
 
@@ -35,7 +37,7 @@ struct SampleOptions {
 
 Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOptions& options);
 
-// Returns whether adjacent labels of the input have a correlation above 1/2.
+// Returns whether, for some label, adjacent rows of the input have a correlation above 1/2.
 bool is_grouped_by_label(const SampledRows& sample);
 
 // Replaces the keys that occur once, whose steps no other row of one epoch reads, with a few merged

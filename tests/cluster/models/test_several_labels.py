@@ -231,6 +231,19 @@ def test_gate_rejects_a_fault_of_the_second_label(first_night, tmp_path, fault, 
     assert 'label "conversion": ' in job.log and message in job.log
 
 
+@pytest.mark.parametrize("is_grouped", [True, False], ids=["grouped", "constant"])
+def test_input_grouped_by_the_second_label_is_shuffled(first_night, tmp_path, is_grouped):
+    log = Log(12_000, 3)
+    log.labels[:, 0] = np.random.default_rng(1).random(12_000) < log.probabilities[:, 0]
+    log.labels[:, 1] = is_grouped * (np.random.default_rng(2).random(12_000) < 0.3)
+    log.labels[:, 1] = np.sort(log.labels[:, 1].reshape(4, -1)).ravel()
+    job = FinishedJob(tmp_path / "out", *NETWORK, *LABEL_OPTION, "--data",
+                      log.write(tmp_path / "train.csv"))
+    assert job.read_report()["input_order"] == ("shuffle" if is_grouped else "time")
+    conversions = job.predict_rows(first_night[2])[1::2]
+    assert conversions.mean() == pytest.approx(log.labels[:, 1].mean(), abs=0.05)
+
+
 def test_metrics_name_each_label(start_train, tmp_path):
     train = start_train(*NETWORK, *LABEL_OPTION, "--data", Log(5000, 1).write(tmp_path / "a.csv"),
                         *SLOW_JOB)
