@@ -62,7 +62,8 @@ def run_worker() -> None:
             with spotps.torch.train_unit(network, unit):
                 logits = network(unit.examples)
                 if not unit.is_validation:
-                    binary_cross_entropy_with_logits(logits, labels, mask,
+                    weights = mask * torch.from_numpy(unit.examples.weights)[:, None]
+                    binary_cross_entropy_with_logits(logits, labels, weights,
                                                      reduction="sum").backward()
             unit.set_predictions(logits.detach().sigmoid())
             unit.start_push()

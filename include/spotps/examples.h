@@ -13,7 +13,7 @@ namespace spotps {
 
 struct FieldInfo {
   std::string name;      // As in list_field_names.
-  bool is_real = false;  // A row has at most one feature of it, whose value is the cell's number.
+  bool is_real = false;  // Its values are the number of a cell, or the numbers of a sequence.
   uint32_t max_length =
       0;  // Not 0 for a sequence, whose features are in the order of its elements.
 };

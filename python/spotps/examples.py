@@ -22,7 +22,7 @@ Fields = Union[str, int, Sequence[Union[str, int]]]
 
 class FieldInfo(NamedTuple):
     name: str  # A column, or the columns of a cross joined by commas; "" for LIBSVM.
-    is_real: bool = False
+    is_real: bool = False  # A real column, or a sequence with real elements.
     max_length: int = 0  # Not 0 for a sequence.
 
 

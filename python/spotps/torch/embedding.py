@@ -264,7 +264,8 @@ class SequenceEmbedding(ExamplesModule):
     """Maps Examples to the rows of one sequence column's elements, and to their counts.
 
     The first CPU tensor has the shape [rows, max_length, dimension], with the elements in order and
-    then zeros. The second is int64 [rows]. The column's pooling does not apply.
+    then zeros. The second is int64 [rows]. The column's pooling does not apply. With
+    `elements: real`, each element is the column's one row times its number.
     """
 
     def __init__(self, table: str, dimension: int | None = None, *, field: str | int,
@@ -277,14 +278,19 @@ class SequenceEmbedding(ExamplesModule):
 
     def _embed_elements(self, examples: Examples) -> tuple[torch.Tensor, torch.Tensor]:
         examples = self._select_fields(examples)
-        name, _, max_length = examples.field_infos[0]
+        name, is_real, max_length = examples.field_infos[0]
         if max_length == 0:
             raise ValueError(f"field {name!r} is no sequence; expected a column with `type: "
                              "sequence` in the schema")
         rows = self._look_up_features(examples)
         lengths = np.diff(examples.offsets)
         indexes = np.full((len(examples), max_length), len(rows))
-        indexes[np.arange(max_length) < lengths[:, None]] = examples.key_indexes
+        is_element = np.arange(max_length) < lengths[:, None]
+        indexes[is_element] = examples.key_indexes
         padded_rows = torch.nn.functional.pad(rows, (0, 0, 0, 1))
         elements = padded_rows.index_select(0, torch.from_numpy(indexes.ravel()))
+        if is_real:
+            numbers = np.zeros(indexes.shape, np.float32)
+            numbers[is_element] = examples.values
+            elements = elements * torch.from_numpy(numbers).view(-1, 1)
         return elements.view(*indexes.shape, rows.shape[1]), torch.from_numpy(lengths)

@@ -19,7 +19,7 @@ def make_real_tensor(examples: Examples, fields: Fields, *,
     """Returns the unscaled numbers of these real columns, as float32 [rows, len(fields)]."""
     selected = examples.select_fields(fields)
     for info in selected.field_infos:
-        if not info.is_real:
+        if not info.is_real or info.max_length > 0:
             raise ValueError(f"field {info.name!r} is not real; expected a column with `type: "
                              "real` in the schema, or in --real-columns")
     values = np.full((len(selected), selected.field_count), missing_value, np.float32)

@@ -18,7 +18,8 @@ std::vector<FieldInfo> describe_fields(const pb::InputSchema& schema) {
   for (std::string& name : data::list_field_names(schema)) fields.push_back({std::move(name)});
   for (const data::Column& column : data::make_feature_columns(schema)) {
     if (!column.is_feature() || column.field_index >= fields.size()) continue;
-    fields[column.field_index].is_real = column.type == data::ColumnType::kReal && !column.is_list;
+    fields[column.field_index].is_real =
+        column.type == data::ColumnType::kReal && (!column.is_list || column.max_length > 0);
     fields[column.field_index].max_length = column.max_length;
   }
   return fields;

@@ -94,6 +94,32 @@ def test_served_network_gets_the_same_tensors(finished_job):
         (0, 1, 2), (0, 3, 2), (0,), (0, 1, 2)]
 
 
+def test_real_sequence_keeps_its_numbers(tmp_path):
+    (tmp_path / "schema.yaml").write_text(
+        "labels: [click]\ncolumns:\n  seconds: {type: sequence, elements: real, max_length: 3}\n")
+    (tmp_path / "rows.csv").write_text("click,seconds\n1,9|2|0|-4\n0,\n1,0.5\n")
+    module = spotps_torch.SequenceEmbedding("seconds", 1, field="seconds", optimizer="add",
+                                            initial_stddev=1)
+    outputs = []
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(module, unit):
+            elements, lengths = module(unit.examples)
+            elements.sum().backward()
+        outputs.append((unit.examples, elements.detach().numpy()[:, :, 0], lengths.tolist()))
+
+    job = spotps.Job(spotps_torch.make_tables(module), data=tmp_path / "rows.csv",
+                     schema=tmp_path / "schema.yaml")
+    model, _ = run_custom_job(job, tmp_path / "out", process_unit, ["--unit-size=3"])
+    [(examples, elements, lengths)] = outputs
+    initial_value = elements[0, 0] / 2
+    assert lengths == [3, 0, 1]
+    assert elements / initial_value == pytest.approx(np.array([[2, 0, -4], [0] * 3, [0.5, 0, 0]]))
+    assert model["seconds"].values.item() - initial_value == pytest.approx(-1.5, abs=1e-5)
+    with pytest.raises(ValueError, match="field 'seconds' is not real"):
+        spotps_torch.make_real_tensor(examples, "seconds")
+
+
 def test_wrong_field_is_named(finished_job):
     model, examples, _, _ = finished_job
     with pytest.raises(ValueError, match="field is 'click'; expected .* item, history, site"):
