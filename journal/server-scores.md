@@ -69,4 +69,5 @@ A wrong measure: the longest gap between commits gave 1.0 s for a failover, beca
 Both passed without a change to the product. On a loaded machine, the slowest reassignments took 1.6 s and, from the replacements' start, 1.3 s.
 
 The scenario `restores` had reported reassignments of 17 to 48 s. Its summary included the units that were lost with all disks: their next attempt is in the restored job. It now counts the time from
-the snapshot to the restored job's first attempt as an outage, and checks the limit for every other fault.
+the snapshot to the restored job's first attempt as an outage, and checks the limit for every other fault. Three runs pass; the slowest of one run's 106 reassignments took 2.0 s.
+Faults between a snapshot and the loss of the disks stay unchecked, because the commits of that time are lost.
