@@ -113,6 +113,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The dcn worker's speed: integer products](dcn-worker-speed.md)
 - [The reference of the deep model](deep-reference.md)
 - [Update rules for the deep model under delay](deep-update-rule.md)
+- [Fewer rounds for a large deep job](deep-rounds.md)
+- [The rule of `dcn` for PyTorch models, `lr` and `fm`](custom-preconditioner.md)
 
 ## Jobs and operations
 

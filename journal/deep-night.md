@@ -57,7 +57,7 @@ A run then waits about 50 ms for the cores, within the same limit on rows in fli
 
 So 500 rounds cost a large job 0.07%, and a smaller one a whole term of the generator.
 
-[Centering the embeddings' gradients](deep-update-rule.md) removed that difference: 0.38820 at 100M rows and 500 rounds.
+[Centering the embeddings' gradients](deep-rounds.md) removed that difference: 0.38820 at 100M rows and 500 rounds.
 
 ## The first whole night
 

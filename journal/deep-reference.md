@@ -2,7 +2,7 @@
 
 `dcn` must come within 0.2% of sequential training of the same network. The reference is in `benchmarks/quality/deep`. It shares only the input readers with the product, and
 was written from the network's formula: PyTorch's autograd, AdamW on the layers, AdaGrad for each embedding value, batches of 1,024, and both rates falling linearly to 0.
-Matrix products are bfloat16 where the processor has AMX, as it had for the stored results. A repeated run on one thread gives the same loss. Held-out labels are the true probabilities.
+Matrix products are bfloat16 where the processor has that type, as it had for the stored results. A repeated run on one thread gives the same loss. Held-out labels are the true probabilities.
 
 ## A generator on which depth gains
 
@@ -34,6 +34,7 @@ reference probably exists. `fm` is `tests/reference`, searched on the cold start
 
 At 20M rows, seed 1 gave 0.39846 with those settings, 0.39829 with batches of 4,096, and 0.39831 with those and a dense rate of 0.006. The second is stored. It was fixed after the rule's first runs at that size, which did not affect the choice.
 These runs numbered the keys differently from `reference.py`, to save memory, so that program starts from other random values and will not repeat them exactly. `fm` had two settings.
+The program now streams its input, so 100M rows took 57 minutes on two cores, with the settings of 20M.
 
 ## Results
 
@@ -49,6 +50,7 @@ These runs numbered the keys differently from `reference.py`, to save memory, so
 | `higher-order,rows=20971520,seed=1` | 0.39829 | 0.45856 | 13.1% | not run | | |
 | `higher-order,rows=20971520,seed=2` | 0.39017 | 0.45088 | 13.5% | not run | | |
 | `higher-order,rows=20971520,seed=3` | 0.38034 | 0.45130 | 15.7% | not run | | |
+| `higher-order,rows=100000000,seed=1` | 0.38790 | 0.45316 | 14.4% | not run | | |
 | `rare-drift,rows=2097152,seed=1` | 0.11381 | 0.11415 | 0.3% | 0.10755 | 0.11299 | 4.8% |
 | `rare-drift,rows=2097152,seed=2` | 0.10944 | 0.11675 | 6.3% | 0.10652 | 0.11455 | 7.0% |
 | `rare-drift,rows=2097152,seed=3` | 0.10562 | 0.11451 | 7.8% | 0.10147 | 0.11216 | 9.5% |

@@ -2,6 +2,7 @@
 
 `dcn` must come within 0.2% of its [sequential reference](deep-reference.md) with 1/1,000 of the job in flight. With plain Muon and 250 rounds, [cold starts were up to 4.5% worse](dcn-baseline.md#against-the-reference).
 A stale step oscillates in the directions of high curvature, and a rate that is low enough for those leaves the others unlearned. So workers now precondition their gradients. The servers' arithmetic and state are unchanged.
+[Centering](deep-rounds.md) came later, and changed the ramp and the rounds.
 
 ## The rule
 

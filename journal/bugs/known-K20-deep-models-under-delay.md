@@ -1,11 +1,11 @@
 # Custom deep models miss the quality target under a long delay
 
-- **Status:** open
+- **Status:** partly fixed
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the benchmark of deep models
 - **Test:** `tests/cluster/clients/test_deep_model_quality.py::test_deep_model_meets_quality_target_under_delay` (a long test; never run to its end)
-- **Known issue:** With about 1,600 pushes in flight, a custom deep model's log-loss can be 0.9% above a sequential run's, and no search chooses its rates.
+- **Known issue:** No search chooses a custom deep model's rates, and its quality with about 1,600 pushes in flight has only been emulated.
 
 At a delay of about 1,640 commits, DeepFM was [0.74% to 0.89% above a sequential run](../dense-optimizer.md),
 against a target of 0.5%. The test's `--partitions` gives units of 15 rows, 1.7 million of them. On four shared cores it
@@ -34,6 +34,7 @@ two settings at which clusters had 0.4304 and 0.4277. Single runs on the test's 
 So rates that `--table` accepts meet the target in the emulation. They also gain 1% on an input with 100 times the keys. The defaults were not changed: lower embedding rates
 [lose up to 2% on other inputs](../dense-optimizer.md#wrong-guesses), and Muon's rate of 5 passes by less than the emulation's error. Checking that rate on clusters with real data is left to try.
 
-[The preconditioners of `dcn`](../deep-update-rule.md) need no change to servers, and are also left to try in `spotps.torch`.
+`Dense` now [preconditions linear layers](../custom-preconditioner.md). In an emulation of the full delay, the loss falls from 0.4305 to 0.4279, which meets the target. With 46 units held in flight, a cluster
+had 0.4270. The long test has still not run to its end.
 
-**Cost:** none.
+**Cost:** one product with blocks of 128 columns for each layer and unit, as much arithmetic as about 40 rows.

@@ -27,13 +27,13 @@ RIDGE = 0.1
 
 @dataclass(frozen=True)
 class DelayedSettings:
-    """The defaults are those of --model dcn on a large input."""
+    """The defaults are those of --model dcn on 8M to 50M rows."""
 
     round_count: int = 1000
     windows_per_round: int = 1
     pushes_per_window: int = 16
     gradient_bits: int = 32  # Fewer: one scale for each row, and stochastic rounding.
-    warmup_fraction: float = 0.02  # Of the job, for both rates. It stands for the product's ramp.
+    warmup_fraction: float = 0  # Of the job, for both rates.
 
     # A window of a fraction f of all examples takes a step of dense_rate * sqrt(f).
     dense_optimizer: str = "muon"  # Or adam, whose steps are also multiplied by ADAM_STEP_SCALE.
@@ -46,6 +46,7 @@ class DelayedSettings:
     # Damped AdaGrad, for each push.
     embedding_rate: float = 0.25
     final_gradient_scale: float = 0.05  # The gradients' factor falls linearly from 1 to this.
+    centering_fraction: float = 0.9  # Of the rows' mean gradient, which each row's loses.
     field_moment_power: float = -0.5  # Of the moments of a field's gradients, which multiply them.
     initial_accumulator: float = 0.03
     damping: float = 39
@@ -228,6 +229,7 @@ class DelayedTrainer(Trainer):
         gradients = compute_gradients(self.pulled_network,
                                       self.model.embeddings.index_select(0, keys), labels)
         gradients = gradients.view(*key_indexes.shape, -1)
+        gradients -= settings.centering_fraction * gradients.mean(0)
         if self.step_index % (SAMPLE_INTERVAL * settings.windows_per_round) == 0:
             self.update_multipliers(gradients)
         scale = 1 - (1 - settings.final_gradient_scale) * self.step_index / self.step_count

@@ -19,7 +19,7 @@ def run_benchmark(*arguments):
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="trains twice on 25.6M rows")
-@pytest.mark.xfail(strict=True, raises=AssertionError,
+@pytest.mark.xfail(strict=False, raises=AssertionError,
                    reason="journal/bugs/known-K20-deep-models-under-delay.md")
 @pytest.mark.timeout(3600)
 def test_deep_model_meets_quality_target_under_delay(tmp_path):
