@@ -57,6 +57,20 @@ the reference 0.11559, and sequential `lr`, which is the right model there, 0.11
 
 So the rates and the damping stay. 500 rounds sufficed at 100M rows, but a missed term costs twenty times the target, so the default reaches 500 only at twice that size: it is `1000 * sqrt(5e7 / rows)`, from 500 to 1,000.
 
+### With the final defaults
+
+At `543ea806`, with 14 workers and 3 servers; single runs. No reference ran at 200M rows, so the last column bounds the excess. The reference at 100M rows has 1.20 there.
+
+| Input | Rows | Log-loss | Predicted clicks over actual | Over the reference, % | Over the true probabilities, % |
+|---|---|---|---|---|---|
+| The night's generator | 60M | 0.11559 | 0.999 | **0.00** | |
+| `higher-order`, seed 1 | 21M | 0.39353 | 1.000 | **-1.20** | 2.67 |
+| | 100M | 0.38805 | 0.999 | **+0.04** | 1.24 |
+| Seeds 1 to 3 | 200M | 0.38664; 0.38344; 0.37143 | 1.000 to 1.001 | | 0.87; 0.85; 0.88 |
+| Seed 1, warm | 200M | 0.38538 | 1.000 | | 0.56 |
+| `bursts` | 200M | 0.22478 | 0.999 | | 1.19 |
+| `rare-drift` | 200M | 0.09479 | 0.999 | | 1.76 |
+
 ## Small jobs
 
 The product on 2M rows, with 4 workers, no revocations, and a taper of a few rounds. The mean in parentheses is [the first rule's](deep-update-rule.md#the-product-against-the-reference), under revocations.
