@@ -120,8 +120,8 @@ class Workload {
 
 Status run_jobs(uint64_t key_count, uint64_t training_clock_count, int thread_count) {
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(500))) {
-    Result<Worker> worker =
-        Worker::connect({.pipeline_depth = static_cast<uint32_t>(thread_count)});
+    Result<Worker> worker = Worker::connect(
+        {.pipeline_depth = static_cast<uint32_t>(thread_count), .drain_on_sigterm = false});
     if (worker.status().code() == ErrorCode::kAborted) continue;
     RETURN_IF_ERROR(worker.status());
     const Workload workload(worker->get_job(), key_count, training_clock_count);
