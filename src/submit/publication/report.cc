@@ -49,7 +49,9 @@ std::string format_validation(const protocol::Json& report) {
   }
   std::string text;
   for (const auto& [name, figures] : report.at("validation_labels").items()) {
-    text += format_figures(fmt::format("Validation of {}:", name), figures, "");
+    text += figures.at("example_count") == 0
+                ? fmt::format("Validation of {}: none, because no row has this label\n", name)
+                : format_figures(fmt::format("Validation of {}:", name), figures, "");
   }
   return text;
 }

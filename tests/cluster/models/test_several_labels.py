@@ -244,6 +244,16 @@ def test_input_grouped_by_the_second_label_is_shuffled(first_night, tmp_path, is
     assert conversions.mean() == pytest.approx(log.labels[:, 1].mean(), abs=0.05)
 
 
+def test_summary_names_a_label_without_validation_rows(tmp_path):
+    held_out = Log(1000, 2)
+    held_out.labels[:, 1] = np.nan
+    job = FinishedJob(tmp_path / "out", *NETWORK, *LABEL_OPTION, "--data",
+                      Log(5000, 1).write(tmp_path / "train.csv"), "--validation",
+                      held_out.write(tmp_path / "held-out.csv"))
+    assert "Validation of click: log-loss" in job.log
+    assert "Validation of conversion: none" in job.log
+
+
 def test_metrics_name_each_label(start_train, tmp_path):
     train = start_train(*NETWORK, *LABEL_OPTION, "--data", Log(5000, 1).write(tmp_path / "a.csv"),
                         *SLOW_JOB)
