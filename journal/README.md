@@ -61,6 +61,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Embedding rows on the wire and in servers](sparse-wire.md)
 - [The cost of a window's step](window-step.md)
 - [Dense layers on the wire](dense-wire.md)
+- [Fewer bits for the deep model, with dither](dithered-wire.md)
+- [Reads that overtake updates](overtaking-reads.md)
 
 ## Workers and the network
 
