@@ -52,6 +52,8 @@ Held-out log-loss over that of 8-bit pulls and 4-bit pushes, in percent, with 3 
 - With 8M rows, 5/2 still cost 0.16% with linear labels, and 0.4% and 2.8% with `higher_order`.
 - With centered gradients and 2M rows of `higher_order`, seeds 1 to 3, 5/2 cost 1.8%, 0.8% and 1.3%, and 6/3 cost 1.2%, 0 and 0.5%. Pushes of 8 bits were no better than those of 4.
 - With 750M rows of `higher_order` on a fleet, 5/2 had 0.38521 and 0.991 predicted clicks for each actual one, and 8/4 had 0.38480: 0.1% less. The two runs also differed in their ramps.
+- **The chosen bits, on that job with centered gradients:** 0.38455 and 0.994 predicted clicks at 5.75M examples/s, against 0.38439 and 0.998 at 5.22M with 8/4. That is 0.04% of the loss for 10% of the rate.
+- With a click rate of 3% and 5/2 on both tables, the night and its quarter predicted only 0.985 clicks for each actual one. We did not separate the causes.
 
 **Wrong guess: that 20% more variance would not be measurable.** Gradients are concentrated in a few directions and the noise is not, so it probably hides the weak directions in which interactions are found.
 A large job has far more rows in a window. So only a job of 500M rows or more takes few bits, and its dense layers take one more each way, which is the cheaper half. Sizes between 8M and 750M rows were not measured.
