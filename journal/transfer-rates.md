@@ -56,3 +56,6 @@ the loss of a whole zone kept about 10M of 14M examples/s.
 | Peak memory of the submitter | 32 MiB | 27 MiB |
 
 The 24 servers shared one disk. Their warm start wrote 17 GB directly after the first job's files had been deleted, and was not examined.
+
+**On a fleet,** at `5b5931c9`: whether that holds at full size needs 24 machines of 32 GiB. One run, with 30 workers, TLS and MinIO on 16 machines; [benchmarks.md](../docs/benchmarks.md#a-table-of-40-billion-parameters) has the figures.
+The plain copy was 144 objects of 309 MB, six at a time from each of 24 machines. Its download took 39 s on all but one machine, which took 83 s.
