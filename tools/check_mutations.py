@@ -100,6 +100,18 @@ MUTATIONS = [
         "get_training_clock_count(spec) + 1",
     ),
     Mutation(
+        "a read overtakes the updates of a clock that it requires",
+        "src/server/services/pull_service.cc",
+        "!meets_bound(*prefix, bound_)",
+        "prefix->index < bound_.required_index",
+    ),
+    Mutation(
+        "a read overtakes the reader's own commit",
+        "src/server/services/pull_service.cc",
+        "!meets_bound(*prefix, bound_)",
+        "prefix->min_clock < bound_.required_min_clock",
+    ),
+    Mutation(
         "closing a window as soon as the bound requires",
         "src/server/replication/apply_round.cc",
         "if (batch.window_number > previous_window_number) {",

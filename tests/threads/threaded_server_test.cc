@@ -1,5 +1,6 @@
 // One server with its real threads and sockets. The test plays the coordinator and the workers.
 
+#include <array>
 #include <map>
 #include <thread>
 
@@ -18,7 +19,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint32_t kShardCount = 5;
-constexpr uint64_t kKeyCount = 3000;
+// For each table. A step is slow under ThreadSanitizer.
+constexpr std::array<uint64_t, 2> kKeyCounts = {3000, 100};
+constexpr size_t kRowBytes = 8;
 constexpr uint32_t kThreadCount = 4;
 constexpr size_t kWorkerCount = 12;
 
@@ -55,29 +58,60 @@ class ThreadedServer {
   std::thread thread_;
 };
 
-// Returns one slice for each shard, with all its keys. An update adds 1 to each.
-std::vector<base::Buffer> encode_slices(protocol::Operation operation) {
-  std::vector<std::vector<uint64_t>> keys(kShardCount);
-  for (uint64_t key = 0; key < kKeyCount; ++key) {
-    keys[protocol::get_shard(key, kShardCount)].push_back(key);
+std::vector<uint64_t> list_keys(protocol::ShardId shard, uint32_t table) {
+  std::vector<uint64_t> keys;
+  for (uint64_t key = 0; key < kKeyCounts[table]; ++key) {
+    if (protocol::get_shard(key, kShardCount) == shard) keys.push_back(key);
   }
+  return keys;
+}
+
+template <typename Value>
+base::Buffer encode_block(protocol::ShardId shard, uint32_t table, protocol::Operation operation) {
+  const std::vector<uint64_t> keys = list_keys(shard, table);
+  const size_t value_count = keys.size() * kRowBytes / sizeof(Value);
+  const std::vector<Value> values(operation == protocol::Operation::kRead ? 0 : value_count, 1);
+  return protocol::encode_slice(shard, table, operation, keys, std::as_bytes(std::span(values)));
+}
+
+// Returns one slice for each shard, with all its keys in each table. An update adds 1 to each
+// value.
+std::vector<base::Buffer> encode_slices(protocol::Operation operation, bool has_windows) {
   std::vector<base::Buffer> slices;
   for (protocol::ShardId shard = 0; shard < kShardCount; ++shard) {
-    const bool is_read = operation == protocol::Operation::kRead;
-    const std::vector<int64_t> values(is_read ? 0 : keys[shard].size(), 1);
-    slices.push_back(
-        protocol::encode_slice(shard, 0, operation, keys[shard], std::as_bytes(std::span(values))));
+    std::vector<base::Buffer> blocks;
+    blocks.push_back(encode_block<int64_t>(shard, 0, operation));
+    if (has_windows) blocks.push_back(encode_block<float>(shard, 1, operation));
+    slices.push_back(protocol::merge_slices(shard, blocks));
   }
   return slices;
 }
 
-// The parameter is whether the connections use TLS.
+// Checks that the next row_count rows of payload are those after one prefix of the commits.
+template <typename Value>
+void check_rows(std::span<const std::byte>& payload, size_t row_count, int64_t min_commit_count,
+                int64_t max_commit_count) {
+  const auto [min_value, max_value] = std::ranges::minmax(std::span(
+      reinterpret_cast<const Value*>(payload.data()), row_count * kRowBytes / sizeof(Value)));
+  EXPECT_EQ(min_value, max_value);
+  EXPECT_GE(min_value, min_commit_count);
+  EXPECT_LE(max_value, max_commit_count);
+  payload = payload.subspan(row_count * kRowBytes);
+}
+
+struct Variant {
+  const char* name;
+  bool uses_tls = false;
+  // A second table steps at each commit, and reads overtake the updates that they do not require.
+  bool has_windows = false;
+};
+
 class ThreadedServerTest : public DirectoryTest,
-                           public testing::WithParamInterface<bool>,
+                           public testing::WithParamInterface<Variant>,
                            private net::TransportHandler {
  protected:
   ThreadedServerTest() {
-    if (GetParam())
+    if (GetParam().uses_tls)
       SPOTPS_CHECK(net::create_cluster_credentials(directory_ + "/credentials", 1).ok());
     coordinator_ = *net::TcpTransport::create(loop_, get_credentials("coordinator"));
     coordinator_->set_handler(&coordinator_handler_);
@@ -138,7 +172,7 @@ class ThreadedServerTest : public DirectoryTest,
   };
 
   std::string get_credentials(const std::string& role) const {
-    return GetParam() ? directory_ + "/credentials/" + role : "";
+    return GetParam().uses_tls ? directory_ + "/credentials/" + role : "";
   }
 
   void handle_hello(net::ConnectionId connection, const pb::ServerHello& hello) {
@@ -157,6 +191,8 @@ class ThreadedServerTest : public DirectoryTest,
     record.mutable_term_started()->set_term(1);
     append_record(record);
     pb::JobSpec& spec = *record.mutable_job_created() = make_integer_spec(1, kShardCount);
+    if (GetParam().has_windows)
+      *spec.add_tables() = *protocol::parse_table_spec("windows:float32:2:windowed-add");
     spec.set_partition_count(1);
     spec.set_clock_count(1'000'000);
     append_record(record);
@@ -218,9 +254,10 @@ class ThreadedServerTest : public DirectoryTest,
   }
 
   void send_pull(net::ConnectionId connection) {
-    min_pulled_values_[connection] = commit_count_;
+    const int64_t optional_count = GetParam().has_windows ? commit_count_ % 4 : 0;
+    min_pulled_values_[connection] = commit_count_ - optional_count;
     pb::Message message;
-    message.mutable_pull_request()->set_min_log_index(state_.get_log_index());
+    message.mutable_pull_request()->set_min_log_index(state_.get_log_index() - optional_count);
     message.mutable_pull_request()->set_attempt_id(UINT64_MAX);  // The server retains its slices.
     send_request(connection, message, read_slices_);
   }
@@ -245,11 +282,15 @@ class ThreadedServerTest : public DirectoryTest,
   void handle_pull_reply(net::ConnectionId connection, const pb::PullReply& reply,
                          const base::Buffer& payload) {
     if (reply.outcome() == pb::PullReply::NOT_READY) return send_pull(connection);
-    ASSERT_EQ(payload.size(), kKeyCount * sizeof(int64_t));
-    const auto [min_value, max_value] =
-        std::ranges::minmax(std::span(reinterpret_cast<const int64_t*>(payload.data()), kKeyCount));
-    ASSERT_GE(min_value, min_pulled_values_.at(connection));
-    ASSERT_LE(max_value, commit_count_);
+    ASSERT_EQ(payload.size(),
+              (kKeyCounts[0] + (GetParam().has_windows ? kKeyCounts[1] : 0)) * kRowBytes);
+    std::span<const std::byte> rows = payload.span();
+    const int64_t min_commit_count = min_pulled_values_.at(connection);
+    for (protocol::ShardId shard = 0; shard < kShardCount; ++shard) {
+      check_rows<int64_t>(rows, list_keys(shard, 0).size(), min_commit_count, commit_count_);
+      if (GetParam().has_windows)
+        check_rows<float>(rows, list_keys(shard, 1).size(), min_commit_count, commit_count_);
+    }
     pb::Message message;
     message.set_request_id(protocol::make_attempt_id(1, ++attempt_count_));
     message.mutable_stage_request()->set_attempt_id(message.request_id());
@@ -279,8 +320,10 @@ class ThreadedServerTest : public DirectoryTest,
     }
   }
 
-  const std::vector<base::Buffer> read_slices_ = encode_slices(protocol::Operation::kRead);
-  const std::vector<base::Buffer> update_slices_ = encode_slices(protocol::Operation::kUpdate);
+  const std::vector<base::Buffer> read_slices_ =
+      encode_slices(protocol::Operation::kRead, GetParam().has_windows);
+  const std::vector<base::Buffer> update_slices_ =
+      encode_slices(protocol::Operation::kUpdate, GetParam().has_windows);
   net::EventLoop loop_;
   CoordinatorHandler coordinator_handler_{*this};
   std::unique_ptr<net::TcpTransport> coordinator_;
@@ -312,8 +355,11 @@ TEST_P(ThreadedServerTest, JobEndsUnderLoad) {
   wait_until([&] { return !std::filesystem::exists(job_directory); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Transports, ThreadedServerTest, testing::Bool(),
-                         [](const auto& info) { return info.param ? "Tls" : "Tcp"; });
+INSTANTIATE_TEST_SUITE_P(Variants, ThreadedServerTest,
+                         testing::Values(Variant{.name = "Tcp"},
+                                         Variant{.name = "Tls", .uses_tls = true},
+                                         Variant{.name = "Windows", .has_windows = true}),
+                         [](const auto& info) { return info.param.name; });
 
 }  // namespace
 }  // namespace spotps::server

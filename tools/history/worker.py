@@ -72,7 +72,9 @@ class RecordingWorker:
             self._recorder.write_rows("update", unit.attempt_id, table, rows)
             unit.update(table, rows.keys, rows.values, bit_count=bit_count)
         if not is_sparse:
-            unit.update(workload.MUON_TABLE, *workload.draw_muon_update(generator), bit_count=4)
+            unit.update(workload.MUON_TABLE, *workload.draw_muon_update(generator))
+            keys = workload.draw_read_keys(generator, unit.clock)
+            unit.update(workload.DITHERED_TABLE, keys, unit.pull(workload.DITHERED_TABLE, keys))
             is_large = generator.random() < self._large_update_probability
             draw_update = workload.draw_large_update if is_large else workload.draw_bulk_update
             unit.update(workload.BULK_TABLE, *draw_update(generator))

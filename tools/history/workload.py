@@ -19,16 +19,21 @@ WINDOW_TABLE = "windows"
 MUON_TABLE = "layers"
 # Not checked by value. It adds optimizer state for the digests, and volume for the checkpoints.
 BULK_TABLE = "bulk"
+# Not checked by value. The digests compare its dither after replays and copies.
+DITHERED_TABLE = "dithered"
 CHECKED_TABLES = {INTEGER_TABLE: "int64", FLOAT_TABLE: "float32", WINDOW_TABLE: "float32"}
 CHECKED_DIMENSION = 3
 BULK_DIMENSION = 16
+DITHERED_DIMENSION = 20
 MUON_DIMENSION = 1000
 MUON_KEY_COUNT = 4
 PULL_BIT_COUNT = 8
 TABLE_OPTIONS = [f"--table={INTEGER_TABLE}:int64:{CHECKED_DIMENSION}:add",
                  f"--table={FLOAT_TABLE}:float32:{CHECKED_DIMENSION}:add",
                  f"--table={WINDOW_TABLE}:float32:{CHECKED_DIMENSION}:windowed-add",
-                 f"--table={MUON_TABLE}:float32:{MUON_DIMENSION}:muon",
+                 f"--table={MUON_TABLE}:float32:{MUON_DIMENSION}:muon:wire=int2",
+                 f"--table={DITHERED_TABLE}:float32:{DITHERED_DIMENSION}:rowwise-adagrad:"
+                 "initial_stddev=0.1:storage=float16:wire=int2",
                  f"--table={BULK_TABLE}:float32:{BULK_DIMENSION}:adagrad:initial_stddev=0.1",
                  "--no-in-flight-limit"]
 SHARD_COUNT = 48

@@ -117,13 +117,40 @@ def test_interrupted_conversion_leaves_no_copy(storage, cluster):
     check_counts(rows * 20)
 
 
+def make_wide_text():
+    """Returns rows whose copy takes about 300 kB, and their keys."""
+    generator = random.Random(1)
+    rows = [generator.sample(range(5000), 100) for _ in range(2000)]
+    return "".join(f"{index % 2} {':1 '.join(map(str, keys))}:1\n"
+                   for index, keys in enumerate(rows)).encode(), rows
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
+@pytest.mark.parametrize("file_count", [1, 8])
+def test_takeover_of_a_copy_on_a_shared_link_commits_in_time(storage, cluster, file_count):
+    text, _ = make_wide_text()
+    for index in range(file_count):
+        storage.put_object(f"{INPUT_PATH}/{index}", compress_with_gzip(text) * (400 // file_count))
+    cluster.start_submitter(*ARGUMENTS)
+    cluster.wait_for_phase("running")
+    assert sum(len(storage.objects[path][0]) for path in list_copies(storage)) > 100e6
+    storage.select_request_fault = SharedLink(6e6).limit_response
+    workers = {f"worker-{index}": cluster.start_command(
+        "worker", "--threads=2", f"--name=worker-{index}") for index in range(3)}
+    wait_until(lambda: cluster.get_status()["progress_fraction"] > 0.03)
+    status = cluster.get_status()
+    reader = max(status["workers"], key=lambda worker: worker["committed_unit_count"])
+    workers[reader["name"]].kill()
+    cluster.start_worker()
+    while (progress := cluster.get_status()["progress_fraction"]) < 0.8:
+        wait_until(lambda: cluster.get_status()["progress_fraction"] > progress, "a commit",
+                   timeout_seconds=MAX_REASSIGNMENT_SECONDS)
+
+
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
 @pytest.mark.parametrize("latency_seconds", [0, 1])
 def test_faster_workers_replace_the_slow_reader_of_a_zstd_frame(storage, cluster, latency_seconds):
-    generator = random.Random(1)
-    rows = [generator.sample(range(5000), 100) for _ in range(2000)]
-    text = "".join(f"{index % 2} {':1 '.join(map(str, keys))}:1\n"
-                   for index, keys in enumerate(rows)).encode()
+    text, rows = make_wide_text()
     storage.put_object(INPUT_PATH, compress_with_zstd(text * 250))
     submitter = cluster.start_submitter(*ARGUMENTS)
     cluster.wait_for_phase("running")
