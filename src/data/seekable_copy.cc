@@ -58,13 +58,18 @@ std::string make_seekable_copy_name(const pb::Manifest& manifest, int file_index
   return fmt::format("seekable-{:016x}.spotps", base::hash_bytes(identity));
 }
 
-Result<pb::InputFile> find_seekable_copy(const std::string& location) {
+Result<pb::InputFile> find_seekable_copy(const pb::InputFile& file, const std::string& location) {
   ASSIGN_OR_RETURN(std::vector<pb::InputFile> files, list_input_files(location));
   if (files.size() != 1) return make_error(ErrorCode::kNotFound, "{} is not a file", location);
   pb::InputFile copy = std::move(files.front());
   copy.clear_unlisted_table_root();
   ASSIGN_OR_RETURN(const auto source, open_input_file(copy));
   ASSIGN_OR_RETURN(const pb::BinaryFooter footer, read_binary_footer(copy, *source));
+  const std::string source_location = object_store::redact_location(file.location());
+  if (footer.source_location() != source_location) {
+    return make_error(ErrorCode::kDataLoss, "{} is a copy of \"{}\"; expected {}", location,
+                      footer.source_location(), source_location);
+  }
   copy.set_format(pb::FORMAT_BINARY);
   copy.set_end_position(get_end_row(footer.pages()));
   return copy;

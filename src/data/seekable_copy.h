@@ -19,8 +19,8 @@ std::vector<int> list_files_to_copy(const pb::Manifest& manifest, bool is_shuffl
 std::string make_seekable_copy_name(const pb::Manifest& manifest, int file_index);
 
 // Returns the value of InputFile.seekable_copy for the copy at location, or an error unless that is
-// complete.
-Result<pb::InputFile> find_seekable_copy(const std::string& location);
+// complete and was converted from file.
+Result<pb::InputFile> find_seekable_copy(const pb::InputFile& file, const std::string& location);
 
 // Writes the copies of the files to directory, a path or an s3:// URL, on all cores. A copy appears
 // only when it is complete. Stops at the first error. Omits an uninspected file that turns out to

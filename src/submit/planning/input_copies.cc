@@ -35,10 +35,10 @@ std::vector<int> record_copies(const std::string& directory, std::vector<int> in
     pb::InputFile& file = *manifest.mutable_files(indexes[task_index]);
     // The job may have been submitted with another --output.
     Result<pb::InputFile> copy = data::find_seekable_copy(
-        file.has_seekable_copy() ? file.seekable_copy().location()
-                                 : locate_copy(directory, manifest, indexes[task_index]));
+        file, file.has_seekable_copy() ? file.seekable_copy().location()
+                                       : locate_copy(directory, manifest, indexes[task_index]));
     if (!copy.ok() && file.has_seekable_copy())
-      copy = data::find_seekable_copy(locate_copy(directory, manifest, indexes[task_index]));
+      copy = data::find_seekable_copy(file, locate_copy(directory, manifest, indexes[task_index]));
     file.clear_seekable_copy();
     if (copy.ok()) *file.mutable_seekable_copy() = *std::move(copy);
     return Status();

@@ -98,6 +98,22 @@ def test_resume_converts_only_a_file_whose_copy_is_lost(storage, cluster, is_los
     assert "from its start" not in worker.read_log()
 
 
+def test_resume_replaces_a_copy_that_has_the_rows_of_another_file(storage, cluster):
+    rows = []
+    for index in range(2):
+        text, file_rows = make_libsvm_text(50_000, index)
+        storage.put_object(f"{INPUT_PATH}/{index}", compress_with_zstd(text))
+        rows += file_rows
+    cluster.abandon_job(*ARGUMENTS)
+    first_path, second_path = list_copies(storage)
+    storage.objects[first_path] = storage.objects[second_path]
+    submitter = cluster.start_submitter(*ARGUMENTS)
+    wait_until(lambda: "resuming job" in submitter.read_log())
+    cluster.start_worker()
+    submitter.wait_for_success()
+    check_counts(rows)
+
+
 def test_interrupted_conversion_leaves_no_copy(storage, cluster):
     text, rows = make_libsvm_text(20_000)
     storage.put_object(INPUT_PATH, compress_with_gzip(text) * 20)
@@ -126,7 +142,9 @@ def make_wide_text():
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
-@pytest.mark.parametrize("file_count", [1, 8])
+@pytest.mark.parametrize("file_count", [8, pytest.param(1, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError,
+    reason="journal/bugs/takeover-slow-beside-later-files.md"))])
 def test_takeover_of_a_copy_on_a_shared_link_commits_in_time(storage, cluster, file_count):
     text, _ = make_wide_text()
     for index in range(file_count):

@@ -97,7 +97,8 @@ class SeekableCopyTest : public EstimatedFilesTest {
   }
 
   static Result<pb::InputFile> find_copy(const pb::Manifest& manifest) {
-    return find_seekable_copy(get_directory(manifest) + "/" + make_seekable_copy_name(manifest, 0));
+    return find_seekable_copy(manifest.files(0),
+                              get_directory(manifest) + "/" + make_seekable_copy_name(manifest, 0));
   }
 
   static void add_copy(pb::Manifest& manifest) {
