@@ -4,6 +4,10 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <array>
+#include <cstddef>
+
+#include "base/hash.h"
 
 namespace spotps::data {
 
@@ -15,6 +19,9 @@ class ByteStream::Decompressor {
   // message, or nullptr.
   virtual const char* decompress(std::string_view& input, std::span<char>& output) = 0;
 
+  // Completes state, whose stored_offset is the end of the consumed input.
+  virtual void save_state(pb::ByteStreamState& state) const = 0;
+
   // Whether the input so far ends at the end of a gzip member or a zstd frame.
   bool is_at_frame_end = false;
 };
@@ -25,6 +32,26 @@ namespace {
 constexpr size_t kFirstReadSize = 16 << 10;
 // The first line of a compressed file needs its whole first block.
 constexpr size_t kMaxFirstBlockSize = 256 << 10;
+
+// Identifies the size of inflate_state and the encoding of its Huffman tables in the loaded ISA-L.
+uint64_t get_inflate_layout_hash() {
+  static const uint64_t kHash = [] {
+    std::array<uint8_t, 2> empty_block = {3, 0};  // With the fixed Huffman codes.
+    const auto state = std::make_unique<inflate_state>();
+    isal_inflate_init(state.get());
+    uint8_t output = 0;
+    state->next_in = empty_block.data();
+    state->avail_in = empty_block.size();
+    state->next_out = &output;
+    state->avail_out = 1;
+    isal_inflate(state.get());
+    const auto hash_table = [](const auto& table) {
+      return base::hash_bytes({reinterpret_cast<const char*>(&table), sizeof(table)});
+    };
+    return hash_table(state->lit_huff_code) + hash_table(state->dist_huff_code) + sizeof(*state);
+  }();
+  return kHash;
+}
 
 class GzipDecompressor final : public ByteStream::Decompressor {
  public:
@@ -52,6 +79,28 @@ class GzipDecompressor final : public ByteStream::Decompressor {
     return code == ISAL_INCORRECT_CHECKSUM ? "incorrect checksum" : "invalid deflate stream";
   }
 
+  // A stream stops only after some output or at its end, so never inside a gzip header.
+  void save_state(pb::ByteStreamState& state) const override {
+    const auto copy = std::make_unique<inflate_state>(state_);
+    copy->next_in = copy->next_out = nullptr;
+    const size_t size = offsetof(inflate_state, tmp_out_buffer) + state_.tmp_out_valid;
+    std::string& frame = *state.mutable_inflate_state();
+    frame.resize(ZSTD_compressBound(size));
+    const size_t frame_size = ZSTD_compress(frame.data(), frame.size(), copy.get(), size, 1);
+    SPOTPS_CHECK(has_header_ && !ZSTD_isError(frame_size));
+    frame.resize(frame_size);
+    state.set_compression(pb::ByteStreamState::GZIP);
+    state.set_inflate_layout_hash(get_inflate_layout_hash());
+  }
+
+  // Returns whether frame is a valid ByteStreamState.inflate_state.
+  bool restore_state(std::string_view frame) {
+    const size_t size = ZSTD_decompress(&state_, sizeof(state_), frame.data(), frame.size());
+    has_header_ = true;
+    is_at_frame_end = state_.block_state == ISAL_BLOCK_FINISH;
+    return size == offsetof(inflate_state, tmp_out_buffer) + state_.tmp_out_valid;
+  }
+
  private:
   void start_member() {
     isal_inflate_init(&state_);
@@ -73,18 +122,30 @@ class ZstdDecompressor final : public ByteStream::Decompressor {
 
   const char* decompress(std::string_view& input, std::span<char>& output) override {
     if (is_at_frame_end && input.empty()) return nullptr;
+    if (is_at_frame_end) frame_input_size_ = frame_output_size_ = 0;
     ZSTD_inBuffer source = {input.data(), input.size(), 0};
     ZSTD_outBuffer target = {output.data(), output.size(), 0};
     const size_t code = ZSTD_decompressStream(context_, &target, &source);
     if (ZSTD_isError(code)) return ZSTD_getErrorName(code);
     input.remove_prefix(source.pos);
     output = output.subspan(target.pos);
+    frame_input_size_ += source.pos;
+    frame_output_size_ += target.pos;
     is_at_frame_end = code == 0;
     return nullptr;
   }
 
+  // The library cannot export its state, so decompression resumes at the frame's start.
+  void save_state(pb::ByteStreamState& state) const override {
+    state.set_compression(pb::ByteStreamState::ZSTD);
+    state.set_stored_offset(state.stored_offset() - frame_input_size_);
+    state.set_skipped_byte_count(frame_output_size_);
+  }
+
  private:
   ZSTD_DCtx* context_ = ZSTD_createDCtx();
+  uint64_t frame_input_size_ = 0;
+  uint64_t frame_output_size_ = 0;
 };
 
 std::unique_ptr<ByteStream::Decompressor> select_decompressor(std::string_view prefix) {
@@ -112,6 +173,43 @@ Result<std::unique_ptr<ByteStream>> ByteStream::open(const pb::InputFile& file,
   stream->decompressor_ = select_decompressor(stream->input_);
   if (stream->is_compressed()) source.prefetch_ranges({{0, kMaxFirstBlockSize}});
   return stream;
+}
+
+bool ByteStream::can_resume(const pb::ByteStreamState& state) {
+  return state.compression() != pb::ByteStreamState::GZIP ||
+         state.inflate_layout_hash() == get_inflate_layout_hash();
+}
+
+Result<std::unique_ptr<ByteStream>> ByteStream::resume(const pb::InputFile& file,
+                                                       object_store::ByteSource& source,
+                                                       const pb::ByteStreamState& state) {
+  std::unique_ptr<ByteStream> stream(new ByteStream(file, source));
+  stream->next_offset_ = state.stored_offset();
+  uint64_t rest = state.skipped_byte_count();
+  bool is_valid = state.stored_offset() <= file.byte_count();
+  if (state.compression() == pb::ByteStreamState::GZIP) {
+    auto decompressor = std::make_unique<GzipDecompressor>();
+    is_valid &= decompressor->restore_state(state.inflate_state());
+    stream->decompressor_ = std::move(decompressor);
+  } else if (state.compression() == pb::ByteStreamState::ZSTD) {
+    stream->decompressor_ = std::make_unique<ZstdDecompressor>();
+  }
+  std::string text;
+  for (; is_valid && rest > 0; rest -= text.size()) {
+    text.clear();
+    RETURN_IF_ERROR(stream->append_to(text, std::min(rest, kMaxFirstBlockSize)).status());
+    is_valid = !text.empty();
+  }
+  if (is_valid) return stream;
+  return make_error(ErrorCode::kIoError, "the seek point at byte {} of {} is invalid",
+                    state.stored_offset(), object_store::redact_location(file.location()));
+}
+
+pb::ByteStreamState ByteStream::save_state() const {
+  pb::ByteStreamState state;
+  state.set_stored_offset(get_stored_offset());
+  if (decompressor_) decompressor_->save_state(state);
+  return state;
 }
 
 Result<size_t> ByteStream::append_to(std::string& output, size_t byte_count) {

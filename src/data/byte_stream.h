@@ -5,6 +5,7 @@
 #include <string>
 
 #include "data/input_files.h"
+#include "data/seek_points.pb.h"
 
 namespace spotps::data {
 
@@ -15,7 +16,16 @@ class ByteStream {
   static Result<std::unique_ptr<ByteStream>> open(const pb::InputFile& file,
                                                   object_store::ByteSource& source);
 
+  // Returns false if state comes from a process with an incompatible gzip library.
+  static bool can_resume(const pb::ByteStreamState& state);
+  // As open, at the position of a save_state for the same file. Requires can_resume(state).
+  static Result<std::unique_ptr<ByteStream>> resume(const pb::InputFile& file,
+                                                    object_store::ByteSource& source,
+                                                    const pb::ByteStreamState& state);
+
   ~ByteStream();
+
+  pb::ByteStreamState save_state() const;
 
   bool is_compressed() const { return decompressor_ != nullptr; }
 

@@ -352,10 +352,18 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     options_.on_ready(units, std::move(examples));
   }
 
+  // The hint at a stream's end serves the split's next part. Each seek point of a compressed file
+  // also serves the reader that replaces this one.
   void report_seek_hint(Stream& stream, uint64_t end_unit) {
-    if (const std::lock_guard lock(mutex_); end_unit < stream.units.end) return;
+    std::unique_lock lock(mutex_);
+    if (end_unit < stream.units.end && !stream.traits.input.has_compressed_file()) return;
+    lock.unlock();
     data::SeekHint hint = stream.source->get_seek_hint();
-    if (!hint.empty()) options_.on_seek_hint(end_unit, std::move(hint));
+    lock.lock();
+    if (hint.empty() || hint == stream.seek_hint) return;
+    stream.seek_hint = hint;
+    lock.unlock();
+    options_.on_seek_hint(end_unit, std::move(hint));
   }
 
   // Advances end_unit past each unit that it has read. Returns the number of entries.

@@ -17,7 +17,7 @@ struct Stream {
   UnitRange units;  // Those that no task has taken.
   uint64_t run_length;
   MemoryReservation memory;  // Of source.
-  const data::SeekHint seek_hint;
+  data::SeekHint seek_hint;  // The assignment's, or the last one that was reported.
   std::shared_ptr<SplitBuffer> buffer = nullptr;
   std::optional<UnitSource> source = std::nullopt;
   bool is_busy = false;  // A task opens source, or reads the units that end at units.begin.

@@ -22,6 +22,7 @@ UnitInput::UnitInput(const pb::Manifest& manifest, const pb::UnitLayout& layout,
       first_unit_(first_unit),
       reader_options_(reader_options),
       is_shuffled_(layout.shuffle_block_size() > 0),
+      has_compressed_file_(std::ranges::any_of(manifest.files(), &pb::InputFile::is_compressed)),
       mean_entry_count_(std::max((manifest.mean_feature_count() + 1) *
                                      manifest.estimated_row_count() * layout.epoch_count() /
                                      locator_.get_unit_count(),

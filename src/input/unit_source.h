@@ -20,6 +20,7 @@ class UnitInput {
   data::ReaderOptions get_reader_options() const { return reader_options_; }
   UnitRange get_units() const { return {first_unit_, first_unit_ + locator_.get_unit_count()}; }
   bool is_shuffled() const { return is_shuffled_; }
+  bool has_compressed_file() const { return has_compressed_file_; }
 
   // As UnitLocator::list_ranges.
   std::vector<PositionRange> list_ranges(UnitRange units) const {
@@ -40,6 +41,7 @@ class UnitInput {
   uint64_t first_unit_;
   data::ReaderOptions reader_options_;
   bool is_shuffled_;
+  bool has_compressed_file_;
   double mean_entry_count_;
 };
 

@@ -19,6 +19,25 @@ Result<std::unique_ptr<ChunkStream>> ChunkStream::open(const pb::InputFile& file
   return stream;
 }
 
+Result<std::unique_ptr<ChunkStream>> ChunkStream::resume(const pb::InputFile& file,
+                                                         object_store::ByteSource& source,
+                                                         const pb::SeekPoint& point,
+                                                         RowDelimiter delimiter) {
+  ASSIGN_OR_RETURN(auto bytes, ByteStream::resume(file, source, point.stream()));
+  std::unique_ptr<ChunkStream> stream(new ChunkStream(file, std::move(bytes), delimiter));
+  stream->line_number_ = point.line_number();
+  stream->incomplete_row_ = point.row_prefix();
+  return stream;
+}
+
+pb::SeekPoint ChunkStream::save_point() const {
+  pb::SeekPoint point;
+  point.set_line_number(line_number_);
+  point.set_row_prefix(incomplete_row_);
+  *point.mutable_stream() = stream_->save_state();
+  return point;
+}
+
 Result<TextChunk> ChunkStream::read_chunk() {
   std::string text;
   text.reserve(incomplete_row_.size() + kChunkSize + kTextPadding);

@@ -32,6 +32,15 @@ class ChunkStream {
                                                    object_store::ByteSource& source,
                                                    uint64_t data_offset, RowDelimiter delimiter);
 
+  // As open, at a result of save_point for the same file.
+  static Result<std::unique_ptr<ChunkStream>> resume(const pb::InputFile& file,
+                                                     object_store::ByteSource& source,
+                                                     const pb::SeekPoint& point,
+                                                     RowDelimiter delimiter);
+
+  // Returns the start of the next chunk, without the file's hash and the row counts.
+  pb::SeekPoint save_point() const;
+
   // Returns a chunk without text at the end of the file.
   Result<TextChunk> read_chunk();
 

@@ -8,6 +8,7 @@
 #include "data/binary/binary_reader.h"
 #include "data/stored_batch.h"
 #include "data/text/chunk_stream.h"
+#include "data/text/seek_point.h"
 #include "data/text/text_header.h"
 
 namespace spotps::data {
@@ -63,7 +64,7 @@ class CompressedReader final : public FileReader {
       const ExampleBatch batch = decoded->batch.get_rows(
           row - decoded->rows.begin, next_row - decoded->rows.begin, row_offsets_);
       if (batch.bad_row_count > bad_row_budget) {
-        return describe_bad_row(decoded->earlier_bad_row_count + bad_row_budget);
+        return describe_bad_row(row, decoded->earlier_bad_row_count + bad_row_budget);
       }
       bad_row_budget -= batch.bad_row_count;
       RETURN_IF_ERROR(callback(batch));
@@ -89,8 +90,20 @@ class CompressedReader final : public FileReader {
       if (const Status status = copy_->prefetch_ranges(row_ranges); !status.ok())
         abandon_copy(status);
     }
-    if (!copy_) file_.source->prefetch_ranges({{0, prefetch_end_}});
+    if (copy_) return {};
+    uint64_t first_row = 0;
+    if (hinted_point_) {
+      ASSIGN_OR_RETURN(first_row, find_row(ranges.front().begin));
+    }
+    prefetch_from(find_point(first_row));
     return {};
+  }
+
+  SeekHint get_seek_hint(uint64_t /*position*/) const override { return pass_.seek_hint; }
+
+  // A file whose rows are counted is small, and needs no point.
+  void set_seek_hint(const SeekHint& hint) override {
+    if (file_.entry.estimated_row_count() > 0) hinted_point_ = decode_seek_point(file_.entry, hint);
   }
 
  private:
@@ -108,6 +121,8 @@ class CompressedReader final : public FileReader {
     uint64_t bad_row_count = 0;
     uint64_t byte_count = 0;            // Of all decoded batches.
     std::vector<DecodedBatch> batches;  // The latest ones.
+    SeekHint seek_hint = {};            // The last point that this pass has recorded.
+    uint64_t text_size = 0;             // Decoded since that point.
   };
 
   PositionRange clamp_to_copy(PositionRange rows) const {
@@ -153,7 +168,7 @@ class CompressedReader final : public FileReader {
           std::min<__uint128_t>(offset * estimate / position_count, kEndOfFile - 1));
     }
     if (!row_count_) {
-      if (!pass_.stream) RETURN_IF_ERROR(start_pass());
+      if (!pass_.stream) RETURN_IF_ERROR(start_pass(0));
       while (!pass_.is_finished) RETURN_IF_ERROR(decode_chunk(UINT64_MAX));
       row_count_ = pass_.row_count;
     }
@@ -164,7 +179,7 @@ class CompressedReader final : public FileReader {
   Result<const DecodedBatch*> find_batch(uint64_t row) {
     const uint64_t first_row =
         pass_.batches.empty() ? pass_.row_count : pass_.batches[0].rows.begin;
-    if (!pass_.stream || row < first_row) RETURN_IF_ERROR(start_pass());
+    if (!pass_.stream || row < first_row) RETURN_IF_ERROR(start_pass(row));
     while (row >= pass_.row_count) {
       if (pass_.is_finished) return static_cast<const DecodedBatch*>(nullptr);
       RETURN_IF_ERROR(decode_chunk(UINT64_MAX));
@@ -173,28 +188,58 @@ class CompressedReader final : public FileReader {
         pass_.batches, [&](const DecodedBatch& decoded) { return decoded.rows.end <= row; });
   }
 
-  // Decodes the file again, as far as the bad row that follows skipped_count others.
-  Status describe_bad_row(uint64_t skipped_count) {
-    RETURN_IF_ERROR(start_pass());
+  // Decodes the batch of row again, as far as the file's bad row that follows skipped_count others.
+  Status describe_bad_row(uint64_t row, uint64_t skipped_count) {
+    RETURN_IF_ERROR(start_pass(row));
     while (true) {
       SPOTPS_CHECK(!pass_.is_finished);
       RETURN_IF_ERROR(decode_chunk(skipped_count - pass_.bad_row_count));
     }
   }
 
-  Status start_pass() {
-    file_.source->prefetch_ranges({{0, prefetch_end_}});
+  // Returns the point from which a pass reaches row, or null for the file's start.
+  const pb::SeekPoint* find_point(uint64_t row) const {
+    return hinted_point_ && hinted_point_->row_index() <= row ? &*hinted_point_ : nullptr;
+  }
+
+  void prefetch_from(const pb::SeekPoint* point) {
+    const uint64_t offset = point != nullptr ? point->stream().stored_offset() : 0;
+    // prefetch_end_ is an estimate, which is too low where rows are longer than the mean.
+    if (offset > prefetch_end_) prefetch_end_ = UINT64_MAX;
+    file_.source->prefetch_ranges({{offset, prefetch_end_}});
+  }
+
+  Status start_pass(uint64_t row) {
+    const pb::SeekPoint* point = find_point(row);
+    prefetch_from(point);
     pass_ = {};
-    ASSIGN_OR_RETURN(pass_.stream, ChunkStream::open(file_.entry, *file_.source,
-                                                     file_.entry.data_offset(), delimiter_));
+    if (point == nullptr) {
+      ASSIGN_OR_RETURN(pass_.stream, ChunkStream::open(file_.entry, *file_.source,
+                                                       file_.entry.data_offset(), delimiter_));
+      return {};
+    }
+    pass_.row_count = point->row_index();
+    pass_.bad_row_count = point->bad_row_count();
+    ASSIGN_OR_RETURN(pass_.stream,
+                     ChunkStream::resume(file_.entry, *file_.source, *point, delimiter_));
     return {};
+  }
+
+  void record_point() {
+    pb::SeekPoint point = pass_.stream->save_point();
+    point.set_row_index(pass_.row_count);
+    point.set_bad_row_count(pass_.bad_row_count);
+    pass_.seek_hint = encode_seek_point(file_.entry, std::move(point));
+    pass_.text_size = 0;
   }
 
   Status decode_chunk(uint64_t bad_row_budget) {
     if (file_.entry.estimated_row_count() > 0 || pass_.byte_count > kMaxRetainedRowBytes) {
       pass_.batches.clear();
     }
+    if (pass_.text_size >= kSeekPointInterval) record_point();
     ASSIGN_OR_RETURN(const TextChunk chunk, pass_.stream->read_chunk());
+    pass_.text_size += chunk.get_text().size();
     pass_.is_finished = chunk.get_text().empty();
     const auto store_batch = [&](const ExampleBatch& batch) {
       const uint64_t first_row = pass_.row_count;
@@ -216,6 +261,7 @@ class CompressedReader final : public FileReader {
   TextDecoder decoder_;
   std::unique_ptr<FileReader> copy_;
   uint64_t prefetch_end_ = UINT64_MAX;  // Of the stored bytes that the announced ranges need.
+  std::optional<pb::SeekPoint> hinted_point_;
   Pass pass_;
   std::optional<uint64_t> row_count_;
   std::vector<uint32_t> row_offsets_;

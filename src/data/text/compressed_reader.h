@@ -14,9 +14,12 @@ inline constexpr uint64_t kMaxCountedFileSize = 4 << 20;
 // twice.
 inline constexpr uint64_t kMaxRetainedRowBytes = 32 << 20;
 
+// A stream records a seek point after this many bytes of text. One of gzip takes about 20 KB.
+inline constexpr uint64_t kSeekPointInterval = 64 << 20;
+
 // Streams a text file that is compressed or has multiline rows. A range before the previous one
-// restarts the stream. For as long as the file's seekable copy is readable, the rows come from
-// that.
+// restarts the stream, at the seek hint's point if that precedes the range. For as long as the
+// file's seekable copy is readable, the rows come from that.
 std::unique_ptr<FileReader> make_compressed_reader(OpenFile file);
 
 }  // namespace spotps::data

@@ -6,6 +6,7 @@
 #include "data/input_files.h"
 #include "data/inspection_sample.h"
 #include "data/seekable_copy.h"
+#include "data/text/compressed_reader.h"
 #include "unit/data/input_fixture.h"
 
 namespace spotps::data {
@@ -68,6 +69,63 @@ TEST_F(EstimatedFilesTest, RowsBeyondTheEstimateAreSpreadOverManyPositions) {
                                  })
                     .ok());
     EXPECT_LE(row_count, 3200) << end;
+  }
+}
+
+TEST_F(EstimatedFilesTest, AReaderResumesAtASeekPointWithTheSameRowsAndErrors) {
+  constexpr uint64_t kRowCount = 100'000;
+  std::string text = "label,site,user\n";
+  for (uint64_t row = 0; row < kRowCount; ++row) {
+    text += row % 1000 == 999
+                ? "bad,s,u\n"
+                : fmt::format("1,\"s\n{}\",u{}\n",
+                              std::string(kSeekPointInterval / 70'000, 'a' + row % 26), row);
+  }
+  const std::string head = text.substr(0, text.size() / 2);
+  const std::string tail = text.substr(head.size());
+  for (const std::string& bytes :
+       {text, compress_with_gzip(text), compress_with_gzip(head) + compress_with_gzip(tail),
+        compress_with_zstd(head) + compress_with_zstd(tail)}) {
+    SCOPED_TRACE(bytes.size());
+    pb::Manifest manifest = make_estimated_manifest(bytes, kRowCount, kRowCount);
+    // Replaces hint with the reader's.
+    const auto read_rows = [&](PositionRange rows, SeekHint& hint,
+                               uint64_t max_bad_row_count = 10) -> Result<Contents> {
+      manifest.set_max_bad_row_count(max_bad_row_count);
+      Contents contents;
+      const auto reader = make_example_reader(manifest);
+      reader->set_seek_hint(std::exchange(hint, {}));
+      RETURN_IF_ERROR(reader->read_range(rows.begin, rows.end, [&](const ExampleBatch& batch) {
+        contents.add_batch(batch);
+        return Status();
+      }));
+      hint = reader->get_seek_hint(rows.end);
+      return contents;
+    };
+    constexpr PositionRange kLateRows = {80'000, 90'000};
+    SeekHint late_hint;
+    const Result<Contents> expected = read_rows(kLateRows, late_hint);
+    ASSERT_TRUE(expected.ok()) << expected.status().message();
+    EXPECT_EQ(expected->rows.size(), 9990);
+    ASSERT_FALSE(late_hint.empty());
+
+    // A hint for later rows and a corrupt one are ignored.
+    SeekHint hint;
+    const Result<Contents> first_rows = read_rows({0, 100}, hint);
+    EXPECT_TRUE(*read_rows({0, 100}, hint = late_hint) == *first_rows);
+    hint = late_hint;
+    hint[hint.size() / 2] ^= 1;
+    EXPECT_TRUE(*read_rows(kLateRows, hint) == *expected);
+
+    // A reader that decodes the bytes before the seek point now fails or finds other rows.
+    const std::string path = manifest.files(0).location();
+    const auto write_time = std::filesystem::last_write_time(path);
+    std::fstream(path).seekp(std::ssize(bytes) / 3) << std::string(bytes.size() / 10, '\xff');
+    std::filesystem::last_write_time(path, write_time);
+    const Result<Contents> contents = read_rows(kLateRows, hint = late_hint);
+    EXPECT_TRUE(contents.ok() && *contents == *expected) << contents.status().message();
+    EXPECT_THAT(read_rows(kLateRows, hint = late_hint, 1).status().message(),
+                HasSubstr("other:163919:"));
   }
 }
 
