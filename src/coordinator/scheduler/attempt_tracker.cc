@@ -78,6 +78,10 @@ void AttemptTracker::handle_failure(WorkerState& worker, const pb::WorkerReport:
 void AttemptTracker::revoke_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                                     base::TimePoint interrupted_at) {
   const AttemptState& attempt = *worker.find_attempt(attempt_id);
+  // A computation goes on after a pull in its middle.
+  worker.has_aborted_attempt |=
+      attempt.phase == pb::ATTEMPT_PULLING &&
+      attempt.get_compute_time(context_.now) > rpc::kWorkerHeartbeatInterval;
   if (attempt.phase == pb::ATTEMPT_COMPUTING) {
     worker.has_aborted_attempt = true;
     // A worker that loses every race gives no other sample; assume that it was halfway.
@@ -130,7 +134,7 @@ void AttemptTracker::revoke_pushes_but_oldest() {
 void AttemptTracker::abort_attempt(WorkerState& worker, protocol::AttemptId attempt_id,
                                    std::optional<base::TimePoint> interrupted_at) {
   const AttemptState& attempt = *worker.find_attempt(attempt_id);
-  worker.has_lost_units |= interrupted_at.has_value();
+  worker.has_lost_units |= interrupted_at.has_value() && !attempt.is_backup();
   if (attempt.phase != pb::ATTEMPT_QUEUED) {
     counters_.get_counters().set_repeated_attempt_count(
         counters_.get_counters().repeated_attempt_count() + 1);

@@ -70,6 +70,27 @@ void ReadAssigner::unassign_units(WorkerState& worker, UnitRange units, RetrySta
   }
 }
 
+void ReadAssigner::take_back_units(WorkerState& worker, UnitRange units) {
+  leases_.get_open_units().move_units(units, worker.id, kNoWorker, {});
+  send_revocation(worker, units);
+}
+
+void ReadAssigner::empty_spare(WorkerState& worker) {
+  const OpenUnits& open_units = leases_.get_open_units();
+  std::vector<UnitRange> ranges =
+      open_units.get_ranges(worker.id).list_overlaps(protocol::kAllUnits);
+  // It also holds units that have been moved from it.
+  for (const auto& [end, entry] : worker.unprepared_units) ranges.push_back(entry.units);
+  for (const auto& [end, entry] : worker.ready_runs) ranges.push_back(entry.units);
+  for (UnitRange units : ranges) {
+    const auto* assignee = open_units.get_assignees().find(units.begin);
+    if (assignee == nullptr) continue;  // A backup's.
+    const RetryState& retry = open_units.get_ranges(assignee->value).find(units.begin)->value;
+    units.begin = std::max(units.begin, retry.aborted_end);
+    if (units.begin < units.end) take_back_units(worker, units);
+  }
+}
+
 void ReadAssigner::send_revocation(WorkerState& worker, UnitRange units) {
   pb::WorkerUpdate::Range& range = *start_input_update(worker).add_revoked_ranges();
   range.set_begin(units.begin);

@@ -40,6 +40,13 @@ class ReadAssigner {
   // The worker keeps what it holds, and is still granted the runs that it has ready first.
   void unassign_units(WorkerState& worker, UnitRange units, RetryState cause);
 
+  // The worker drops the units, and they are assigned again as if it had never had them.
+  void take_back_units(WorkerState& worker, UnitRange units);
+
+  // Takes back all input but that of aborted attempts and backups. The rest of a split would keep
+  // the spare busy for many units.
+  void empty_spare(WorkerState& worker);
+
   void send_revocation(WorkerState& worker, UnitRange units);
   void update_overdue_units();
   void mark_assignments_logged();

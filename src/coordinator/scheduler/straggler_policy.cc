@@ -47,6 +47,7 @@ void StragglerPolicy::check_worker(WorkerState& worker) {
   if (worker.is_silent || worker.is_stalled) {
     assigner_.unassign_units(worker, protocol::kAllUnits, {.interrupted_at = worker.reported_at});
   }
+  if (choice_.is_spare(worker)) assigner_.empty_spare(worker);
   for (const UnitRange units :
        leases_.get_open_units().get_ranges(worker.id).list_overlaps(protocol::kAllUnits)) {
     check_assigned_units(worker, units);
@@ -231,9 +232,7 @@ void StragglerPolicy::check_assigned_units(WorkerState& worker, UnitRange units)
     // has no ready run may be hung, and then moves whole.
     if (read != nullptr && !worker.ready_runs.overlaps(units) && !worker.is_waiting_for_memory)
       return;
-    const UnitRange excess{units.begin + part_length, units.end};
-    leases_.get_open_units().move_units(excess, worker.id, kNoWorker, {});
-    return assigner_.send_revocation(worker, excess);
+    return assigner_.take_back_units(worker, {units.begin + part_length, units.end});
   }
   if (prediction.misses_deadline) cause.interrupted_at = prediction.delayed_since;
   if (is_read_slow && !reads_.allows_repeated_read(worker, units, prediction)) return;

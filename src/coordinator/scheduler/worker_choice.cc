@@ -31,18 +31,37 @@ bool awaits_verdict(const WorkerState& worker) {
 
 }  // namespace
 
+bool WorkerChoice::is_healthy(const WorkerState& worker) const {
+  return fleet_.is_eligible(worker) && fleet_.is_available(worker) && worker.fault_count == 0 &&
+         !worker.failures;
+}
+
+// Returns whether the first units run as soon with one worker less: the window does not fill the
+// others, or the first clock has several rounds of units, and needs no further one.
+bool WorkerChoice::is_spare_free_of_cost() const {
+  const auto slot_count = static_cast<int64_t>(fleet_.get_slot_count());
+  const auto worker_count = static_cast<int64_t>(fleet_.get_trainer_count());
+  if (worker_count == 0 || slot_count == 0) return false;
+  const int64_t other_slot_count = slot_count - slot_count / worker_count;
+  if (progress_.get_window_end(0) <= other_slot_count) return true;
+  const int64_t unit_count = progress_.get_clock_units(0).size();
+  const int64_t round_count = (unit_count + slot_count - 1) / slot_count;
+  return round_count > 1 && round_count * other_slot_count >= unit_count;
+}
+
 bool WorkerChoice::needs_spare() {
   if (context_.fixed_assignment || progress_.is_loading()) return false;
   const base::Duration unit_time = context_.timing.get_typical_compute_time();
-  // The first units may be long. The spare must get one before a hang of the others pauses the job.
-  const bool may_be_long = unit_time == base::Duration{0} && !progress_.requires_preparation() &&
-                           context_.now - context_.started_at < context_.options.outage_timeout / 2;
+  // The first units may be long, but a short job must not pay for that guess. The spare must get
+  // one before a hang of the others pauses the job.
+  const bool may_be_long =
+      unit_time == base::Duration{0} && !progress_.requires_preparation() &&
+      context_.now - context_.started_at < context_.options.outage_timeout / 2 &&
+      is_spare_free_of_cost();
   if (unit_time <= kMaxShortUnitTime && !may_be_long) return false;
   int healthy_count = 0;
   return std::ranges::any_of(fleet_.get_workers(), [&](const auto& entry) {
-    const WorkerState& worker = entry.second;
-    return fleet_.is_eligible(worker) && fleet_.is_available(worker) && worker.fault_count == 0 &&
-           !worker.failures && ++healthy_count == kMinWorkerCountWithSpare;
+    return is_healthy(entry.second) && ++healthy_count == kMinWorkerCountWithSpare;
   });
 }
 
@@ -52,8 +71,10 @@ void WorkerChoice::choose_spare() {
     return;
   }
   const auto estimate_backlog = [this](const WorkerState* worker) {
-    return worker != nullptr && fleet_.is_eligible(*worker) && fleet_.is_available(*worker) &&
-                   fleet_.is_preferred(*worker) && worker->requests_unit != false
+    // Reads that wait for a computing core are late, and are moved, on every worker.
+    return worker != nullptr && is_healthy(*worker) && !worker->has_unresponsive_server &&
+                   !context_.timing.is_slow(*worker) && !worker->has_late_attempt() &&
+                   worker->requests_unit != false
                ? queues_.estimate_backlog(*worker, protocol::kAllUnits.end) +
                      // Before the first sample, only this tells a busy worker from an idle one.
                      base::Duration(worker->attempts.size())
@@ -102,6 +123,8 @@ bool WorkerChoice::accepts_units(const WorkerState& worker, UnitRange units,
     }
   }
   if (context_.fixed_assignment) return true;
+  // The spare has had no failure, although reads may have been moved from it while it was busy.
+  if (is_spare(worker) && worker.attempts.empty() && worker.committed_unit_count > 0) return true;
   // A failed read makes its whole split a retry, so the job may have no other units left.
   if (progress_.requires_preparation() && awaits_verdict(worker) && !retry.interrupted_at)
     return true;

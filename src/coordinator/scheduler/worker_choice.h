@@ -40,6 +40,8 @@ class WorkerChoice {
   void release_held_suspects();
 
  private:
+  bool is_healthy(const WorkerState& worker) const;
+  bool is_spare_free_of_cost() const;
   bool needs_spare();
 
   SchedulerContext& context_;

@@ -496,6 +496,48 @@ TEST(FaultyWorkersTest, SpareStartsALostUnitInTimeWhileTheOthersComputeLongUnits
   }
 }
 
+TEST(FaultyWorkersTest, SpareGivesUpTheRestOfItsSplit) {
+  for (const uint32_t thread_count : {1, 2}) {
+    for (const uint64_t split_length : {6, 40}) {
+      SCOPED_TRACE(fmt::format("{} threads, splits of {} units", thread_count, split_length));
+      FleetOptions options{.worker_count = 5,
+                           .thread_count = thread_count,
+                           .partition_count = 120,
+                           .clock_count = 10,
+                           .get_unit_time = [](protocol::UnitId) { return 25s; }};
+      options.scheduling.set_prepares_runs(true);
+      for (uint64_t unit_count = 0; unit_count < 1200; unit_count += split_length)
+        options.scheduling.add_split_unit_counts(split_length);
+      FleetSimulation fleet(options);
+      fleet.run_for(55s);
+      size_t index = 0;
+      while (fleet.get_worker(index).attempts.empty()) ++index;
+      Worker& victim = fleet.get_worker(index);
+      std::set<protocol::UnitId> lost_units;
+      for (const Worker::Attempt& attempt : victim.attempts) lost_units.insert(attempt.unit);
+      fleet.on_computation = [&](Worker&, protocol::UnitId unit) { lost_units.erase(unit); };
+      fleet.kill_worker(victim);
+      fleet.run_for(5s);
+      EXPECT_THAT(lost_units, ::testing::IsEmpty());
+    }
+  }
+}
+
+// A program may hold a unit of each worker at once, so it would wait for the spare for ever.
+TEST(FaultyWorkersTest, NoSpareDelaysTheFirstClock) {
+  for (const auto& [partition_count, thread_count] :
+       {std::pair(2U, 1U), {4U, 1U}, {7U, 1U}, {8U, 1U}, {8U, 2U}}) {
+    SCOPED_TRACE(fmt::format("{} partitions, {} threads", partition_count, thread_count));
+    FleetSimulation fleet({.worker_count = 4,
+                           .thread_count = thread_count,
+                           .partition_count = partition_count,
+                           .get_unit_time = [](protocol::UnitId) { return 5s; }});
+    fleet.run_for(1s);
+    for (size_t index = 0; index < 4; ++index)
+      EXPECT_EQ(fleet.get_worker(index).attempts.size(), thread_count);
+  }
+}
+
 TEST(FaultyWorkersTest, OnlyLongUnitsOnAtLeastFourWorkersLeaveOneIdle) {
   for (const auto& [unit_time, worker_count, busy_count] :
        {std::tuple(7s, 5U, 5), {9s, 3U, 3}, {9s, 4U, 3}, {9s, 12U, 11}}) {
