@@ -3,6 +3,7 @@
 
 #include "simulation/degraded_machine.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/loaded_cluster.h"
@@ -53,7 +54,7 @@ INSTANTIATE_TEST_SUITE_P(
              std::string(std::get<1>(test.param) ? "WithCoordinator" : "");
     });
 
-// An expected failure with most seeds: journal/bugs/moderate-loss-never-evicted.md.
+// An expected failure: journal/bugs/moderate-loss-never-evicted.md.
 TEST_F(LoadedClusterTest, ModeratePacketLossDoesNotHoldTheFleet) {
   const size_t index = find_active_index();
   for (const std::string& name : {cluster.servers[index].name, cluster.coordinators[index].name}) {
@@ -61,8 +62,7 @@ TEST_F(LoadedClusterTest, ModeratePacketLossDoesNotHoldTheFleet) {
   }
   const double relative_rate = measure_throughput(60s).relative_rate;
   expect_no_running_server_lost();
-  if (relative_rate < 0.88)
-    GTEST_SKIP() << "relative_rate is " << relative_rate << "; expected 0.88";
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(relative_rate, 0.88), "");
 }
 
 TEST_F(LoadedClusterTest, ACoordinatorWithMorePacketLossThanItsPeersResigns) {
@@ -70,6 +70,17 @@ TEST_F(LoadedClusterTest, ACoordinatorWithMorePacketLossThanItsPeersResigns) {
   EXPECT_GE(measure_throughput(60s).relative_rate, 0.88);
   EXPECT_EQ(get_status().term(), 2);
   expect_no_running_server_lost();
+}
+
+TEST_F(LoadedClusterTest, ACoordinatorThatWaitsBrieflyForACpuKeepsItsTerm) {
+  Host& coordinator = *cluster.find_active_coordinator();
+  for (int pause_count = 0; pause_count < 15; ++pause_count) {
+    coordinator.process->set_paused(true);
+    simulator.run_for(200ms);
+    coordinator.process->set_paused(false);
+    simulator.run_for(1100ms);
+  }
+  EXPECT_EQ(get_status().term(), 1);
 }
 
 TEST_F(LoadedClusterTest, AnEvictedServerStaysEvictedAcrossFailovers) {

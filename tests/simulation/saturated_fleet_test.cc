@@ -94,7 +94,7 @@ TEST_F(SaturatedFleetTest, TheLossOfAZoneCostsAFailoverAndItsShareOfTheRate) {
   revoke_workers(kZoneCount);
   EXPECT_LE(measure_failover_seconds(), 3);
   EXPECT_EQ(get_map_version(), map_version + 1);
-  EXPECT_GE(measure_throughput(20s).relative_rate, 0.5);
+  EXPECT_GE(measure_throughput(20s).relative_rate, 0.55);
   EXPECT_TRUE(cluster.is_redundancy_restored());
   EXPECT_GT(cluster.log_only_replica_count, 0);
   EXPECT_EQ(get_map_version(), map_version + 2);

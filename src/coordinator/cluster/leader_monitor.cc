@@ -103,10 +103,9 @@ void LeaderMonitor::handle_ping_reply(net::ConnectionId connection,
   refusal_time_.reset();
   if (reply.is_active()) {
     has_leader_replied_ = true;
-    if (reply.is_busy()) {
-      late_duration_ = {};
-      comparison_.forget_leader_delays();
-    }
+    if (reply.is_busy()) late_duration_ = {};
+    // On overloaded machines any leader waits longer for a CPU than an idle standby does.
+    if (reply.is_busy() || reply.late_ms() > 0) comparison_.forget_leader_delays();
     last_reply_time_ = context_.get_running_time();
     detector_.record_heartbeat(last_reply_time_);
   } else if (reply.term() == term_.term()) {

@@ -17,6 +17,7 @@ void StandbySessions::handle_ping(net::ConnectionId connection, const pb::Coordi
   reply.mutable_coordinator_ping()->set_term(term_);
   reply.mutable_coordinator_ping()->set_is_active(true);
   reply.mutable_coordinator_ping()->set_is_busy(is_busy_);
+  reply.mutable_coordinator_ping()->set_late_ms(stall_time_ / std::chrono::milliseconds(1));
   protocol::send_message(context_.transport, connection, reply);
 }
 
@@ -26,6 +27,9 @@ void StandbySessions::measure_load() {
   const base::Duration interval = context_.executor.now() - load_sample_time_;
   if (interval < rpc::kNodeTimeout / 2) return;
   load_sample_time_ += interval;
+  const base::Duration running_time = context_.get_time_since(running_sample_time_);
+  running_sample_time_ += running_time;
+  stall_time_ = std::max(interval - running_time, base::Duration::zero());
   const base::Duration previous_cpu_time =
       std::exchange(cpu_time_, context_.options.get_cpu_time());
   is_busy_ = cpu_time_ - previous_cpu_time >= base::scale_duration(interval, kMinBusyCpuFraction);

@@ -59,6 +59,9 @@ class StandbySessions {
   std::map<net::ConnectionId, Standby> standbys_;
   std::map<std::string, std::string> disk_errors_by_address_;
   base::TimePoint load_sample_time_;  // The executor's.
+  base::TimePoint running_sample_time_ = context_.get_running_time();
+  base::Duration
+      stall_time_{};  // For which this process did not run, between the last two samples.
   base::Duration cpu_time_{};
   bool is_busy_ = false;
   base::TimePoint submitter_contact_time_ = context_.get_running_time();
