@@ -52,13 +52,26 @@ Its code is that of the parent of the commit "Convert long remote compressed fil
 
 ## What is worse
 
-- A long gzip file whose copy a worker cannot read is [decoded from its start](bugs/remote-gzip-reread-from-start.md), for a lost unit and for each part of a slow model's split.
+- A long file whose copy a worker cannot read can be [decoded from its start](bugs/remote-gzip-reread-from-start.md).
 - Nothing is paced, so [a slow link](bugs/takeover-slow-beside-later-files.md) delays a streamed file, or a copy in a bucket, as it does plain text.
+
+## Without a readable copy
+
+`submit --output DIRECTORY` on a machine that shares no file system with the workers is the documented command, and it had lost the 10 s for gzip.
+
+| Option | Verdict |
+|---|---|
+| The submitter serves its copies | Not built. Workers would need a route to it, and it a port with TLS. |
+| Copies beside the input, or on the servers | Not built. The first writes to the user's data, and the second is a file service. |
+| No conversion if `--output` is on a local disk | Not built. That disk may be exported, and it saves only the start-up time. |
+| One seek point for each stream, relayed as Parquet's hints are (chosen) | About 250 lines of 0.4.0's decoder state, without its index, standbys, pacing or short runs. `test_lost_reader_of_a_long_object_is_replaced_in_time` passes again for gzip. |
+
+It covers gzip, multiline CSV and zstd files of many frames, in time order. A reader of a copy records no points.
 
 ## Found on the way
 
 - The converter marked the end of its stream with `kAborted`, which is also the error of a cancelled read. With cancellation, an interrupt would have completed a truncated copy. It now has a flag.
-- Three tests of slow links failed because their jobs now ended before the fault. They have a compute time now.
+- Three tests of slow links failed because their jobs now ended before the fault. They got a compute time, and [then rows whose copies are as large as the files](loosened-tests.md#server-health-the-spare-and-seekable-copies).
 
 ## Parquet under the deep model
 

@@ -159,3 +159,33 @@ An independent review, by reading. The verdicts are model-labelled.
 | `test_revoked_learner_never_registers_although_it_is_promoted` | As strict. It now also requires the learner's record. A revocation without a record is the subject of the test before it. |
 | `test_status_names_the_limit_that_leaves_workers_idle` | As strict. It checks the same advice on the fleet that it starts. With one worker, "Fewer workers would do" would have been wrong. |
 | `LargePushesTakeTurns` | As strict. The slice is still over half of the limit, so two still do not fit, and every assertion is unchanged. |
+
+## Server health, the spare and seekable copies
+
+An independent review, by reading and by runs. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `ModeratePacketLossDoesNotHoldTheFleet` | **Weaker:** with its skip it could not fail. It kept 72% to 86% in 13 seeds, so it is a strict expected failure again. |
+| `TheLossOfAZoneCostsAFailoverAndItsShareOfTheRate` | **Weaker:** its limit was lowered after a run. It is 0.55 again, and 13 seeds kept 57% to 62%. |
+| `ALeaderWithoutStandbysResignsIfTheJobWaitsForAServer` | Stricter: the recovery must follow the resignation, within the same 10 s. |
+| `share_controller_test` | As strict from the workers' report, which on a cluster follows the stall too. The case of stalled disks has 5 s instead of 1 s, because the earlier one set a stall's age to 5 s. The limits of `DegradedMachineTest` are unchanged. |
+| The scenario `restores` | Stricter: it checked no progress before. Faults between a snapshot and the loss of the disks stay unchecked. |
+| `SpareStartsALostUnitInTimeWhileTheOthersComputeLongUnits` | Stricter: a start within 5 s instead of an owner within 10 s. Its second kill now has a new worker, which is a stated limit. **Its input had no splits,** which hid [a bug](bugs/no-spare-with-splits.md). |
+| `stage_permits_test` | As strict: a report of 5 s replaces the direct call, no assertion changed, and three cases are new. |
+| `FleetSimulation`'s workers | As strict, and closer to the product, whose `UnitRequests` they now run. |
+| The tests of a shared link | **Weaker:** the workers read nothing over the link, and one expected failure passed for that reason. Each now runs with a copy of the file's size behind the link, and with 0.4.0's workload and no copy. The compute time is gone. [Seven of the 16 fail.](bugs/takeover-slow-beside-later-files.md) |
+| `test_seekable_copies.py` | As strict. The lost reader's test blocks the whole file instead of its first quarter, and the slow reader's counts the bytes on its link. |
+| `test_splits.py` | As strict: both tests keep their limits on the streamed path, and one adds the copy. |
+| `test_credentials.py` | As strict. The new role is admitted only to the status and the dashboard, and every other request is tried with it. |
+
+These trials on real processes ended with exact sums. Each is one run on a loaded machine.
+
+| Trial | Result |
+|---|---|
+| A zone stops for 1, 1.5, 2 and 3 s, with and without the active coordinator | Commits stop for at most 2.6 s. After its third stall within 15 s, a zone holds no replicas for about 70 s. |
+| A zone's three servers are killed, or stopped, 0.9 s apart | 0.8 and 2.9 s; no other server is lost |
+| The active coordinator is killed 0.6 or 1.3 s after a disk hangs | 5.0 s; the eviction outlasts a second failover |
+| A server stops during pushes of 40 MB from six workers | 2.9 s; no other server fails |
+| Copies: on MinIO in 8 parts, of 140 files, on a disk that is or becomes full, and after a restore with and without them | No copy is left. A full disk gives a warning, and the file is streamed. |
+| CPU overload, and custom programs with four workers | [Two](bugs/overloaded-leaders-resign-in-turn.md) [bugs](bugs/first-spare-blocks-programs.md) |

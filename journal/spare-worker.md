@@ -9,7 +9,8 @@ Reservations gave it an owner after 5 s, but no earlier start. And attempts are 
 ## The two rules
 
 - While the mean unit takes over 8 s and four or more workers are healthy, the one that will be free first is the spare. It takes only aborted units and backups.
-  A job without input to prepare also has one until its first unit ends, for at most half of the outage timeout.
+  A job without input to prepare also has one until its first unit ends, for at most half of the outage timeout, [if that delays no clock](bugs/first-spare-blocks-programs.md).
+  The spare [gives up the input that it holds](bugs/no-spare-with-splits.md).
 - A worker whose last gap between units exceeded 1 s is granted a unit only while it asks for one. That costs a round trip for each unit.
 
 The reservations are deleted. Figures are from the simulated fleet, except the last row.

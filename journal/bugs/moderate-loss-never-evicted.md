@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** the tester of the core
-- **Test:** `tests/simulation/degraded_machine_test.cc::ModeratePacketLossDoesNotHoldTheFleet`
+- **Test:** `tests/simulation/degraded_machine_test.cc::ModeratePacketLossDoesNotHoldTheFleet` (expected to fail)
 - **Known issue:** Packet loss of about 2% at the active coordinator's machine can lower the rate by a quarter without a failover. Stop that machine's processes.
 
 The machine lost 10% of the packets that it sent for 60 s. Three runs kept 58%, 47% and 77% of the rate, and their controls 83%, 87% and 117%.
@@ -21,5 +21,7 @@ and the active coordinator alone 78%. Too few of its replies to the standbys wer
 | Each standby also pings the other, and both find the leader late much more often (chosen) | 92% to 96% at 5%, and 73% to 89% at 2%, in 13 seeds | Resigns after 13 s; 85% of the 30 s, and 95% of the last 15 s |
 
 Still open: at 2%, the leader has about four delays in 10 s, and the rule needs five. A lower limit was not tried, because an overloaded machine causes a few too.
+
+The comparison also made [leaders on overloaded machines resign](overloaded-leaders-resign-in-turn.md).
 
 **Cost:** one more connection and ten pings a second for each standby.

@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/cluster/input/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail without a shared output), `tests/cluster/input/test_seekable_copies.py::test_lost_reader_is_replaced_without_the_file_and_the_copy_is_removed`
-- **Known issue:** A worker that cannot read `--output` decodes a long remote gzip or zstd file from its start, so a lost unit can stop the job for over 10 s. Put `--output` in a bucket or on a shared file system.
+- **Test:** `tests/cluster/input/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd without a shared output), `tests/cluster/input/test_seekable_copies.py::test_lost_reader_is_replaced_without_the_file_and_the_copy_is_removed`
+- **Known issue:** A worker that cannot read `--output` decodes a long remote file from its start if it is one zstd frame, the job is shuffled, or the active coordinator is lost too. A lost unit can then stop the job for over 10 s. Put `--output` in a bucket or on a shared file system.
 
 A remote compressed file had no seek points, so the next reader decoded it from its first byte: 23 to 26 s for 55%
 of 7.8 GB. A reader now records a point every 64 MiB of text: the row, bad row and line counts, and the decompressor's
@@ -47,4 +47,7 @@ A gzip hint of some tens of KB passes twice through the coordinator for each 64 
 
 **Since 0.5.0:** [Seekable copies](../bounded-rereads.md) replace all of the above, for gzip and zstd, with any number of workers.
 
-**Still open:** a worker that cannot read the copy, or a job without room for it, decodes from the start. For gzip that is worse than in 0.4.0.
+Without a readable copy, that was worse than 0.4.0 for gzip, so [one seek point for each stream](../bounded-rereads.md#without-a-readable-copy) is back.
+
+**Still open,** without a readable copy: shuffled input, a file that is one zstd frame, and the loss of the reader with the active coordinator. 0.4.0 covered parts of each.
+The submitter also converts the file although no worker can read the copy, since it cannot know that before they start.

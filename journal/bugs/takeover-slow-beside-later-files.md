@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the last fixes
-- **Test:** `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail for streamed files); `test_several_zstd_frames_on_a_shared_link_take_under_twice_their_transfer_time` (likewise); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
+- **Test:** `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time`, and the other tests of a shared link (with SPOTPS_LONG_TESTS=1; expected to fail for streamed files); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
 - **Known issue:** If the workers read their input over a shared link of about 6 MB/s, commits can stop for over 10 s.
 
 Three workers read eight gzip files of 41 MB. Commits stopped for 15 and 26 s after a kill, and for 26 and 30 s without one, as in 0.3.0. With one file they stop for 2 s.
@@ -36,4 +36,9 @@ A single file's reader with 2 MB/s is replaced within about 2 s of the arrival o
 
 **Since 0.5.0:** [Seekable copies](../bounded-rereads.md) replace the pacing and the short runs. Fewer than 64 equal files are all converted, and each is downloaded once.
 
-**Still open:** the tests pass because their copies are not behind the slow link. Where the workers do read over it, all requests end late and together, now also for files of over 32 MiB.
+**Still open:** all requests end late and together, now also for files of over 32 MiB. Each of the eight tests of a shared link ran once in each form, on a machine with a load of about 200:
+
+| The workers download | Pass | Longest time without a commit in the others |
+|---|---|---|
+| Copies of about the files' size | 7 | Over 10 s, for one file of about 200 MB |
+| The files, as in the tests of 0.4.0 | 2 | 12 to 37 s. Five of these six passed in 0.4.0. |

@@ -135,11 +135,13 @@ class BackgroundProcess:
 
 
 class TrainProcess(BackgroundProcess):
-    """`spotps train ARGUMENTS --output output_directory`, whose processes end when it does."""
+    """`spotps train ARGUMENTS --output output_directory`, whose processes end when it does. If
+    arguments have an --output, output_directory is the --work-directory."""
 
     def __init__(self, arguments, output_directory, log_path, environment=None):
         self.output_directory = Path(output_directory)
-        super().__init__(make_command(["train", *arguments, "--output", output_directory]),
+        option = "--work-directory" if "--output" in arguments else "--output"
+        super().__init__(make_command(["train", *arguments, option, output_directory]),
                          log_path, environment)
 
     def wait_until(self, predicate, description="a condition", **options):
