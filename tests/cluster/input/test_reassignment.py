@@ -147,7 +147,7 @@ def limit_total_rate(storage_server, bytes_per_second):
     storage_server.select_request_fault = SharedLink(bytes_per_second).limit_response
 
 
-def start_link_job(start_job, reads_copy, *arguments):
+def start_link_job(start_job, reads_copy, *arguments):  # noqa: F811
     """The workers download the seekable copies from the store, or else the input itself."""
     options = ["--output", "s3://bucket/out"] if reads_copy else []
     return start_job("--order", "time", *options, *arguments, shares_output=reads_copy)
