@@ -38,7 +38,7 @@ A single file's reader with 2 MB/s is replaced within about 2 s of the arrival o
 
 **Still open:** all requests end late and together, now also for files of over 32 MiB. Each of the eight tests of a shared link ran once in each form, on a machine with a load of about 200:
 
-| The workers download | Pass | Longest time without a commit in the others |
+| The workers download | Pass | Wait for commits in the others |
 |---|---|---|
 | Copies of about the files' size | 7 | Over 10 s, for one file of about 200 MB |
-| The files, as in the tests of 0.4.0 | 2 | 12 to 37 s. Five of these six passed in 0.4.0. |
+| The files, as in the tests of 0.4.0 | 2 | 12 to 37 s. Five of these six were no expected failures in 0.4.0. |
