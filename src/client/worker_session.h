@@ -1,51 +1,15 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
-#include "client/coordinator_link.h"
-#include "client/held_input.h"
-#include "client/pull_router.h"
-#include "client/push_tracker.h"
-#include "client/server_channels.h"
+#include "client/open_attempts.h"
 #include "client/session_options.h"
-#include "client/stage_sizes.h"
-#include "client/unit_requests.h"
 
 namespace spotps::client {
-
-struct Grant {
-  protocol::AttemptId attempt_id = 0;
-  protocol::UnitId unit;  // The first of a run of consecutive partitions.
-  uint32_t unit_count = 1;
-  uint64_t in_flight_unit_count = 1;
-  uint64_t committed_unit_count = 0;
-
-  protocol::UnitId get_unit(uint32_t index) const { return {unit.clock, unit.partition + index}; }
-};
-
-enum class AttemptEvent {
-  kGranted,
-  kStarted,
-  kPullStarted,
-  kPullFinished,
-  kPushStarted,
-  kStaged,  // Again after each change of the shard map that the commit request has missed.
-  kRevoked,
-  // The last event of an attempt is one of the following.
-  kSaved,
-  kRejected,
-  kUnknown,
-  kReleased,
-  kFailed,
-};
-
-using PushCallback = absl::AnyInvocable<void(Result<PushOutcome>)>;
-
-pb::FailureKind classify_failure(const Status& error);
 
 // The protocol logic of a worker, without I/O or threads. Call it on its executor. Callbacks run as
 // tasks of their own, and may call the session. PullPlan and UpdateBatch make and read the slices.
@@ -80,10 +44,14 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
 
   // Starts the queued attempt with the lowest clock in [min_clock, max_clock].
   std::optional<Grant> start_next_attempt(protocol::Clock min_clock = protocol::kLoadClock,
-                                          protocol::Clock max_clock = INT64_MAX);
+                                          protocol::Clock max_clock = INT64_MAX) {
+    return attempts_.start_next_attempt(min_clock, max_clock);
+  }
 
   // Returns null unless the attempt is open and its run was prepared.
-  PreparedRun get_prepared_run(protocol::AttemptId attempt_id) const;
+  PreparedRun get_prepared_run(protocol::AttemptId attempt_id) const {
+    return attempts_.get_prepared_run(attempt_id);
+  }
 
   // For jobs with SchedulingSpec.prepares_runs. See HeldInput.
   void start_input(InputCallbacks callbacks);
@@ -99,92 +67,54 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   void set_can_load(bool can_load);
 
   // Also serves a revoked attempt. Fails with kAborted once the session has ended.
-  void pull(protocol::AttemptId attempt_id, std::vector<ShardRead> reads, PullCallback callback);
+  void pull(protocol::AttemptId attempt_id, std::vector<ShardRead> reads, PullCallback callback) {
+    attempts_.pull(attempt_id, std::move(reads), std::move(callback));
+  }
 
   // Makes all later pulls include each commit of which a finished pull has returned any row.
-  void require_observed_commits();
+  void require_observed_commits() { attempts_.require_observed_commits(); }
 
   // slices has one checksummed slice for each shard. An error is a server's refusal, and has failed
   // the attempt. The push waits for the attempt's pulls, which could otherwise read its updates.
   void push(protocol::AttemptId attempt_id, std::vector<base::Buffer> slices,
-            const UnitMetrics& metrics, PushCallback callback);
+            const UnitMetrics& metrics, PushCallback callback) {
+    attempts_.push(attempt_id, std::move(slices), metrics, std::move(callback));
+  }
 
   // These ignore an attempt that has ended or is being pushed.
-  void release_attempt(protocol::AttemptId attempt_id);
-  void fail_attempt(protocol::AttemptId attempt_id, std::string reason, pb::FailureKind kind);
+  void release_attempt(protocol::AttemptId attempt_id) { attempts_.release_attempt(attempt_id); }
+  void fail_attempt(protocol::AttemptId attempt_id, std::string reason, pb::FailureKind kind) {
+    attempts_.fail_attempt(attempt_id, std::move(reason), kind);
+  }
 
   // Excludes time that the attempt waited for another from the compute time that it reports.
-  void deduct_compute_time(protocol::AttemptId attempt_id, base::Duration duration);
+  void deduct_compute_time(protocol::AttemptId attempt_id, base::Duration duration) {
+    attempts_.deduct_compute_time(attempt_id, duration);
+  }
 
   // Releases assigned units and queued attempts. The session ends when the started ones have.
   void drain();
 
   // Makes the session end when one pull or push has waited too long for a spot notice's warning.
-  void start_drain_timeout();
+  void start_drain_timeout() { shutdown_.start_drain_timeout(executor_.now()); }
 
   // Ends the session at once.
   void stop(const Status& status);
 
  private:
-  struct WaitingPush {
-    std::vector<base::Buffer> slices;
-    pb::UnitMetrics metrics;
-    bool is_announced = false;  // It then waits for is_permitted.
-    bool is_permitted = false;
-  };
-
-  struct Attempt {
-    Grant grant;
-    PreparedRun prepared;
-    pb::AttemptPhase phase = pb::ATTEMPT_QUEUED;
-    bool is_revoked = false;
-    uint32_t pull_count = 0;  // In progress.
-    base::TimePoint phase_start_time;
-    base::Duration compute_time{};  // Before the current phase.
-    base::Duration pull_time{};     // See WorkerReport.Attempt.pulled_us.
-    std::optional<base::TimePoint> first_pull_time;
-    std::optional<uint64_t> read_progress;
-    bool has_retaining_pull = false;
-    std::vector<RetainedRead> retained_reads;
-    PushCallback push_callback;
-    std::optional<WaitingPush> waiting_push;
-    size_t push_byte_count = 0;
-  };
-
   void handle_frame(net::ConnectionId connection, net::PeerRole role, net::Frame frame) override;
   void handle_close(net::ConnectionId connection, const Status& reason) override;
   void handle_coordinator_message(const pb::Message& message) override;
-  void handle_session_loss() override { revoke_all_attempts(); }
+  void handle_session_loss() override { attempts_.revoke_all_attempts(); }
   void handle_link_failure(Status error) override { stop(error); }
   void handle_missed_export() override { stop({}); }
 
   void handle_welcome(const pb::WorkerWelcome& welcome);
   void handle_update(const pb::WorkerUpdate& update);
   void handle_job_phase(const pb::WorkerUpdate& update);
-  void handle_pull_result(protocol::AttemptId attempt_id, const Result<PulledValues>& result);
-  void start_waiting_push(Attempt& attempt);
-  bool is_push_permitted(WaitingPush& push);
-  void handle_permit(protocol::AttemptId attempt_id);
-  bool is_drain_blocked() const;
-  void handle_push_outcome(protocol::AttemptId attempt_id, const Result<PushOutcome>& outcome,
-                           protocol::LogIndex log_index);
   void update_shard_map(const pb::ShardMap& map);
-  void accept_grants(const pb::WorkerUpdate& update);
-  void revoke_attempt(protocol::AttemptId attempt_id);
-  void revoke_all_attempts();
-  void release_queued_attempts();
-  std::vector<protocol::AttemptId> list_attempt_ids() const;
-  protocol::UnitRange get_units(const Grant& grant) const;
-  pb::WorkerReport::Failure& add_failure(protocol::UnitId unit, std::string reason,
-                                         pb::FailureKind kind);
-  void set_phase(Attempt& attempt, pb::AttemptPhase phase);
-  void notify_event(const Attempt& attempt, AttemptEvent event) const;
-  void remove_attempt(protocol::AttemptId attempt_id, AttemptEvent event);
+  void fill_report(pb::WorkerReport& report, base::TimePoint now);
   void run_tick();
-  void deduct_suspended_time(base::Duration duration);
-  void update_activity(base::Duration elapsed_time);
-  void schedule_report();
-  void send_report();
   void stop_if_finished();
 
   const WorkerSessionOptions options_;
@@ -194,40 +124,16 @@ class WorkerSession final : private net::TransportHandler, private CoordinatorLi
   rpc::RunningClock clock_;
   CoordinatorLink link_;
   ServerChannels channels_;
-  PullRouter pull_router_;
-  PushTracker push_tracker_;
-
   pb::JobSpec spec_;
-  std::pair<uint64_t, uint64_t> session_id_;  // The term nonce and the worker ID.
+  ShutdownState shutdown_;
   HeldInput input_;
+  WorkerReporter reporter_;
+  OpenAttempts attempts_;
+
+  std::pair<uint64_t, uint64_t> session_id_;  // The term nonce and the worker ID.
   bool can_load_ = false;
-  UnitRequests requests_;
-  std::map<protocol::AttemptId, Attempt> attempts_;
-  protocol::AttemptId highest_attempt_id_ = 0;
-  protocol::LogIndex min_pull_log_index_ = 0;
-  protocol::LogIndex max_pulled_log_index_ = 0;
-  size_t started_push_byte_count_ = 0;
-  StageSizer stage_sizer_;
-  uint64_t max_unannounced_stage_bytes_ = 0;
-  pb::WorkerReport next_report_;  // Collects releases and failures.
-  // Only the latencies.
-  pb::WorkerUsage unreported_usage_;
-  uint64_t report_sequence_ = 0;
-  bool is_report_scheduled_ = false;
-  base::TimePoint last_report_time_;
-  base::TimePoint next_usage_time_;
   base::TimePoint last_tick_time_;
-  base::TimePoint last_activity_time_;
-  base::Duration compute_cpu_time_{};  // At last_tick_time_.
   bool is_coordinator_silent_ = false;
-  // Each is logged once between two commits.
-  bool has_logged_failure_ = false;
-  bool has_logged_exclusion_ = false;
-  bool is_draining_ = false;
-  std::optional<base::TimePoint> drain_timeout_start_;
-  // Set once the job has ended, while attempts are still open.
-  std::optional<base::TimePoint> linger_deadline_;
-  bool is_stopped_ = false;
 };
 
 }  // namespace spotps::client
