@@ -51,8 +51,8 @@ MUTATIONS = [
         "0",
     ),
     Mutation(
-        "saving a row for a snapshot before its update",
-        "src/table/table_snapshot.cc",
+        "saving a row for a cursor before its update",
+        "src/table/table_cursor.cc",
         "std::memcpy(row, saved.data(), stride);",
         "",
     ),
@@ -130,13 +130,13 @@ MUTATIONS = [
         "if (deferred_step_count_ > 0 && operation.reply == nullptr &&",
     ),
     Mutation(
-        "a snapshot's wait for a step",
+        "a scan's wait for a step",
         "src/server/replication/shard_executor.cc",
         "if (sweep_.get_deferred_step_count() > 0) break;",
         "",
     ),
     Mutation(
-        "keeping an open window across a checkpoint or snapshot",
+        "keeping an open window across a checkpoint or shard copy",
         "src/table/shard_rows.cc",
         "copy_batch);\n  return {};",
         "copy_batch);\n  tables_.at(table).window_hashes.clear();\n  return {};",
@@ -184,10 +184,10 @@ MUTATIONS = [
         "queued_entries_.insert(queued_entries_.begin(), std::move(entry));",
     ),
     Mutation(
-        "a snapshot follows the batches that are queued on its replica",
+        "a scan follows the batches that are queued on its replica",
         "src/server/replication/shard_executor.cc",
-        "executor_->queue_task(std::move(take_snapshot));",
-        "take_snapshot(*executor_->rows_);",
+        "executor_->queue_task(std::move(open_cursor));",
+        "open_cursor(*executor_->rows_);",
     ),
     Mutation(
         "keeping a stage until all its replicas have applied it",

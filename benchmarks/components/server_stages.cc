@@ -1,5 +1,5 @@
 // Measures each stage of a server by itself, on one core: validation, insertion, update, read,
-// snapshot, load, and checkpoint and WAL files. Keys are synthetic.
+// scan, load, and checkpoint and WAL files. Keys are synthetic.
 
 #include <absl/container/flat_hash_set.h>
 
@@ -24,7 +24,7 @@ struct Arguments {
   std::string wal_directory;
 };
 
-using Chunk = table::ShardSnapshot::Chunk;
+using Chunk = table::ShardCursor::Chunk;
 
 constexpr size_t kMeasuredKeyCount = 8'000'000;
 
@@ -111,16 +111,16 @@ class RowBenchmark {
     read_timer.print_rate(fmt::format("read, {}", distribution), read_key_count);
   }
 
-  std::vector<Chunk> measure_snapshot() {
+  std::vector<Chunk> measure_scan() {
     StageTimer timer;
-    table::ShardSnapshot snapshot(rows_, size_t{1} << 20);
+    table::ShardCursor scan(rows_, size_t{1} << 20);
     std::vector<Chunk> chunks;
     while (chunks.empty() || !chunks.back().is_last) {
-      timer.time_call([&] { chunks.push_back(snapshot.read_chunk()); });
+      timer.time_call([&] { chunks.push_back(scan.read_chunk()); });
       // A server frees each chunk, so that the next one reuses its memory.
       chunks.back().packed_rows = base::Buffer::copy_from(chunks.back().packed_rows.span());
     }
-    timer.print_rate("snapshot", rows_->count_rows());
+    timer.print_rate("scan", rows_->count_rows());
     return chunks;
   }
 
@@ -220,7 +220,7 @@ Status run_benchmarks(const Arguments& arguments) {
   benchmark.measure_access("uniform", [&] { return random() % arguments.key_count; });
   benchmark.measure_access("Zipf 1.0",
                            [&] { return static_cast<uint64_t>(std::exp(exponent(random))); });
-  std::vector<Chunk> chunks = benchmark.measure_snapshot();
+  std::vector<Chunk> chunks = benchmark.measure_scan();
   benchmark.measure_load("load, in order", chunks);
   if (!arguments.wal_directory.empty()) {
     const std::string path =

@@ -94,7 +94,7 @@ class StubGroup final : private net::TransportHandler {
   }
 
   static void follow_log(Server& server, const pb::LogUpdate& update) {
-    if (update.has_snapshot()) server.state = *protocol::JobState::restore(update.snapshot());
+    if (update.has_base_state()) server.state = *protocol::JobState::restore(update.base_state());
     for (const std::string& batch : update.batches()) {
       SPOTPS_CHECK(server.state.apply_batch(batch).ok());
     }

@@ -17,16 +17,16 @@ class OrderedTaskQueue {
  public:
   using TaskFunction = absl::FunctionRef<Result<Completion>(uint64_t, int)>;
 
-  OrderedTaskQueue(uint64_t task_count, size_t window_size, TaskFunction run_task)
-      : task_count_(task_count), results_(window_size), run_task_(run_task) {}
+  OrderedTaskQueue(uint64_t task_count, size_t max_pending_count, TaskFunction run_task)
+      : task_count_(task_count), results_(max_pending_count), run_task_(run_task) {}
 
   void run_thread(int thread_index) {
     std::unique_lock lock(mutex_);
     while (true) {
-      window_moved_.wait(lock, [&] {
+      slot_freed_.wait(lock, [&] {
         return !has_tasks() || started_count_ < completed_count_ + results_.size();
       });
-      if (!has_tasks()) return window_moved_.notify_all();
+      if (!has_tasks()) return slot_freed_.notify_all();
       const uint64_t task_index = started_count_++;
       lock.unlock();
       Result<Completion> result = run_task_(task_index, thread_index);
@@ -53,12 +53,12 @@ class OrderedTaskQueue {
       lock.lock();
       status_ = std::move(status);
       ++completed_count_;
-      window_moved_.notify_one();
+      slot_freed_.notify_one();
     }
   }
 
   std::mutex mutex_;
-  std::condition_variable window_moved_;
+  std::condition_variable slot_freed_;
   uint64_t task_count_;
   uint64_t started_count_ = 0;
   uint64_t completed_count_ = 0;

@@ -31,7 +31,7 @@ void add_fleet_prediction_options(CLI::App& command, FleetPredictionOptions& opt
 
 Status predict_on_fleet(const std::string& model_location, const data::InputOptions& input,
                         const FleetPredictionOptions& options) {
-  ASSIGN_OR_RETURN(submit::RunOptions run,
+  ASSIGN_OR_RETURN(submit::SubmitterOptions run,
                    apply_submission_options(options.submission, options.run));
   run.init_model_directory = model_location;
   RETURN_IF_ERROR(base::get_posix_file_system().create_directories(run.output_directory));

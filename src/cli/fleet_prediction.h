@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "cli/run_options.h"
+#include "cli/submitter_options.h"
 #include "submit/planning/plan_job.h"
 
 namespace spotps::cli {
@@ -11,7 +11,7 @@ struct FleetPredictionOptions {
   bool has_output() const { return !run.output_directory.empty(); }
 
   SubmissionOptions submission;
-  submit::RunOptions run;
+  submit::SubmitterOptions run;
   uint32_t server_count = submit::JobOptions().server_count;
 };
 

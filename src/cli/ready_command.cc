@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
-#include "cli/run_options.h"
+#include "cli/submitter_options.h"
 #include "etcd/member_addresses.h"
 #include "etcd/membership_service.h"
 #include "protocol/job_state.h"

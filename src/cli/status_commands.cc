@@ -5,8 +5,8 @@
 #include <set>
 
 #include "cli/command.h"
-#include "cli/run_options.h"
 #include "cli/status_text.h"
+#include "cli/submitter_options.h"
 #include "cli/text_output.h"
 #include "client/job_status.h"
 #include "client/replica_check.h"

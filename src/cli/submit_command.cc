@@ -5,7 +5,7 @@
 #include "cli/command.h"
 #include "cli/heap_retention.h"
 #include "cli/job_options.h"
-#include "cli/run_options.h"
+#include "cli/submitter_options.h"
 #include "protocol/job_state.h"
 #include "rpc/timing.h"
 #include "submit/job_errors.h"
@@ -24,7 +24,7 @@ namespace {
 struct SubmitOptions {
   SubmissionOptions submission;
   submit::JobOptions job;
-  submit::RunOptions run;
+  submit::SubmitterOptions run;
 };
 
 Result<pb::JobSpec> resume_spec(const submit::JobCommand& command, const pb::JobReply& job) {
@@ -36,7 +36,7 @@ Result<pb::JobSpec> resume_spec(const submit::JobCommand& command, const pb::Job
 Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
   ASSIGN_OR_RETURN(const auto restored_spec, submit::plan_restore_on_cluster(command));
   if (restored_spec) return *restored_spec;
-  submit::RunOptions first_contact = command.run;
+  submit::SubmitterOptions first_contact = command.run;
   if (command.run.job_id == 0) {
     first_contact.outage_timeout = std::min(first_contact.outage_timeout, rpc::kReplyTimeout);
   }
@@ -46,7 +46,7 @@ Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
     return job.ok() ? submit::check_may_start_job(command.run) : job.status();
   }
   while (true) {
-    submit::RunOptions run = command.run;
+    submit::SubmitterOptions run = command.run;
     const Status selection_status = submit::select_last_init_model(run);
     Result<pb::JobSpec> spec =
         selection_status.ok() ? submit::plan_command({command.job, run, command.scratch_directory})
@@ -68,7 +68,7 @@ Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
 }
 
 Status submit_job(const SubmitOptions& options) {
-  ASSIGN_OR_RETURN(submit::RunOptions run,
+  ASSIGN_OR_RETURN(submit::SubmitterOptions run,
                    apply_submission_options(options.submission, options.run));
   // The blocked thread cannot return. The job is kept, as after a kill.
   run.on_hung_output = [](const Status& error) { std::_Exit(report_error("submit", error)); };
@@ -117,7 +117,7 @@ void add_submit_command(CLI::App& app) {
       "submit", "Run a job on an existing cluster and export its model; repeat it to reattach");
   add_submission_options(command, options->submission);
   add_job_options(command, options->job);
-  add_run_options(command, options->run);
+  add_submitter_options(command, options->run);
   set_command_action(command, [options] {
     retain_whole_heap();
     return submit_job(*options);

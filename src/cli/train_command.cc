@@ -11,7 +11,7 @@
 #include "cli/launcher/local_cluster.h"
 #include "cli/launcher/train_state.h"
 #include "cli/outage_option.h"
-#include "cli/run_options.h"
+#include "cli/submitter_options.h"
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "submit/job_errors.h"
@@ -25,7 +25,7 @@ namespace {
 
 struct TrainArguments {
   submit::JobOptions job;
-  submit::RunOptions run;
+  submit::SubmitterOptions run;
   LaunchOptions launch;
   std::string dashboard_address = "127.0.0.1:0";
 };
@@ -49,7 +49,7 @@ Status validate_arguments(const TrainArguments& arguments) {
 
 Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
   const LaunchOptions& launch = arguments.launch;
-  submit::RunOptions& run = arguments.run;
+  submit::SubmitterOptions& run = arguments.run;
   const std::unique_ptr<LocalCluster> cluster = std::move(state.cluster);
   cluster->begin_job();
   run.cluster = {get_coordinator_addresses(launch.layout),
@@ -87,7 +87,7 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
 Status run_train(TrainArguments& arguments) {
   RETURN_IF_ERROR(validate_arguments(arguments));
   std::error_code error;
-  submit::RunOptions& run = arguments.run;
+  submit::SubmitterOptions& run = arguments.run;
   object_store::set_outage_timeout(std::chrono::milliseconds(arguments.launch.outage_timeout_ms));
   RETURN_IF_ERROR(submit::resolve_output(run));
   run.output_directory = std::filesystem::weakly_canonical(
@@ -119,7 +119,7 @@ void add_train_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "train", "Run a job on a cluster of local processes and export the model");
   add_job_options(command, arguments->job);
-  add_run_options(command, arguments->run);
+  add_submitter_options(command, arguments->run);
   add_dashboard_option(command, arguments->dashboard_address);
   constexpr const char* kGroup = "Local cluster";
   LaunchOptions& launch = arguments->launch;

@@ -45,16 +45,17 @@ Status run_job(Worker& worker, const WorkerOptions& options) {
   if (!submit::has_validating_workers(spec)) {
     return models::run_builtin_worker(worker, options.core_count);
   }
-  const submit::RunOptions cluster_options = {
+  const submit::SubmitterOptions cluster_options = {
       .cluster = {absl::StrSplit(options.coordinators, ','), options.credentials_directory}};
-  const auto predict_rows = [&](const submit::RunOptions& run_options,
+  const auto predict_rows = [&](const submit::SubmitterOptions& submitter_options,
                                 submit::ModelVersion version) {
-    submit::predict_validation_chunks(run_options, spec.job_id(), version, options.core_count);
+    submit::predict_validation_chunks(submitter_options, spec.job_id(), version,
+                                      options.core_count);
   };
   std::optional<submit::BackgroundTask<void>> initial_task;
   if (spec.load_unit_count() > 0) {
-    initial_task.emplace(cluster_options, [&](const submit::RunOptions& run_options) {
-      predict_rows(run_options, submit::ModelVersion::kInitial);
+    initial_task.emplace(cluster_options, [&](const submit::SubmitterOptions& submitter_options) {
+      predict_rows(submitter_options, submit::ModelVersion::kInitial);
     });
   }
   RETURN_IF_ERROR(models::run_builtin_worker(worker, options.core_count));

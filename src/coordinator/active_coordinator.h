@@ -42,7 +42,7 @@ class ActiveCoordinator {
 
   bool is_late_for_standbys() const;
 
-  bool is_submitter_cut_off() const { return standbys_.is_submitter_cut_off(); }
+  bool is_submitter_partitioned() const { return standbys_.is_submitter_partitioned(); }
   bool has_standby() const { return standbys_.get_standby_count() > 0; }
 
   // Returns whether a server or worker still follows this coordinator.

@@ -205,7 +205,7 @@ void CoordinatorNode::Implementation::resign_if_isolated() {
   // If all coordinators are slow, passing the role around only adds to the load.
   const bool may_resign = context_.get_running_time() >= earliest_slow_resignation_time_;
   const bool is_slow = may_resign && active_->is_late_for_standbys();
-  if (!is_isolated && !is_slow && !(may_resign && active_->is_submitter_cut_off())) return;
+  if (!is_isolated && !is_slow && !(may_resign && active_->is_submitter_partitioned())) return;
   isolated_term_ = term;
   earliest_takeover_time_ = context_.get_running_time() + 2 * rpc::kNodeTimeout;
   earliest_slow_resignation_time_ = context_.get_running_time() + rpc::kRecoveryTimeout;

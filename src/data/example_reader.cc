@@ -93,7 +93,7 @@ class MultiFileReader final : public ExampleReader {
   }
 
   // Returns the end of the files from entry that may be open together.
-  AnnouncedFiles::iterator find_window_end(AnnouncedFiles::iterator entry) const {
+  AnnouncedFiles::iterator find_lookahead_end(AnnouncedFiles::iterator entry) const {
     // Headers that exceed the buffer would be evicted before their use.
     const uint64_t max_byte_count =
         std::min(kMaxOpenByteCount, buffer_ ? 2 * buffer_->get_prefetch_capacity() : UINT64_MAX);
@@ -110,8 +110,8 @@ class MultiFileReader final : public ExampleReader {
   }
 
   void open_announced_files(AnnouncedFiles::iterator first) {
-    const auto reader_end = find_window_end(std::next(first));
-    for (auto entry = first, end = find_window_end(reader_end); entry != end; ++entry) {
+    const auto reader_end = find_lookahead_end(std::next(first));
+    for (auto entry = first, end = find_lookahead_end(reader_end); entry != end; ++entry) {
       auto& [file_index, file] = *entry;
       if (!file.source) file.source = open_source(file_index);
     }

@@ -15,7 +15,7 @@
 #include "data/input_segments.h"
 #include "data/label_grouping.h"
 #include "data/parallel_scan.h"
-#include "data/sample_windows.h"
+#include "data/sample_ranges.h"
 #include "data/synthetic/synthetic_spec.h"
 #include "object_store/read_buffer.h"
 
@@ -26,8 +26,8 @@ constexpr uint64_t kSampleCount = 64;
 constexpr uint64_t kFirstSampleRowCount = 64;
 constexpr uint64_t kFirstSampleByteCount = 16 << 10;
 constexpr uint64_t kMinSampledRowCount = 256;
-// The windows' bytes, with their dictionaries and decoders.
-constexpr uint64_t kWindowMemorySize = 5 * kTotalSampleWindowSize;
+// The ranges' bytes, with their dictionaries and decoders.
+constexpr uint64_t kRangeMemorySize = 5 * kTotalSampleRangeSize;
 
 struct SampleTotals {
   RowCounts counts;
@@ -60,15 +60,15 @@ uint32_t count_schema_fields(const pb::InputSchema& schema) {
 }
 
 Result<SampleTotals> read_samples(const pb::Manifest& manifest,
-                                  std::span<const PositionRange> windows, uint64_t size) {
+                                  std::span<const PositionRange> ranges, uint64_t size) {
   SampleTotals totals;
   totals.coverage = FieldCoverage(count_schema_fields(manifest.schema()));
-  std::vector<PositionRange> ranges;
-  for (const auto [begin, end] : windows) {
-    const uint64_t stride = std::max(size, (end - begin) * windows.size() / kSampleCount + 1);
+  std::vector<PositionRange> samples;
+  for (const auto [begin, end] : ranges) {
+    const uint64_t stride = std::max(size, (end - begin) * ranges.size() / kSampleCount + 1);
     for (uint64_t position = begin; position < end; position += stride) {
-      ranges.push_back({position, std::min(position + size, end)});
-      totals.position_count += ranges.back().get_length();
+      samples.push_back({position, std::min(position + size, end)});
+      totals.position_count += samples.back().get_length();
     }
   }
   const auto add_batch = [&](const ExampleBatch& batch) {
@@ -93,21 +93,21 @@ Result<SampleTotals> read_samples(const pb::Manifest& manifest,
     return Status();
   };
   ASSIGN_OR_RETURN(totals.counts,
-                   scan_samples(manifest, ranges, add_batch, {.includes_fields = true}));
+                   scan_samples(manifest, samples, add_batch, {.includes_fields = true}));
   return totals;
 }
 
-// Enlarges the samples until they have enough rows or cover the windows.
+// Enlarges the samples until they have enough rows or cover the ranges.
 Result<SampleTotals> read_enough_samples(const pb::Manifest& manifest,
-                                         std::span<const PositionRange> windows) {
+                                         std::span<const PositionRange> ranges) {
   uint64_t position_count = 0;
-  for (const PositionRange& window : windows) position_count += window.get_length();
+  for (const PositionRange& range : ranges) position_count += range.get_length();
   uint64_t size = std::ranges::any_of(manifest.files(), is_text_file) ? kFirstSampleByteCount
                                                                       : kFirstSampleRowCount;
   SampleTotals totals;
   while ((totals.counts.row_count < kMinSampledRowCount || totals.weight_sum == 0) &&
          totals.position_count < position_count) {
-    ASSIGN_OR_RETURN(totals, read_samples(manifest, windows, size));
+    ASSIGN_OR_RETURN(totals, read_samples(manifest, ranges, size));
     size *= 8;
   }
   return totals;
@@ -115,15 +115,15 @@ Result<SampleTotals> read_enough_samples(const pb::Manifest& manifest,
 
 // The estimated row count is 0 only if the input has no rows.
 Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
-  const std::vector<PositionRange> windows = list_sample_windows(manifest);
-  if (windows.size() > 1 && has_remote_files(manifest)) base::prefault_heap(kWindowMemorySize);
-  ASSIGN_OR_RETURN(SampleTotals totals, read_enough_samples(manifest, windows));
+  const std::vector<PositionRange> ranges = list_sample_ranges(manifest);
+  if (ranges.size() > 1 && has_remote_files(manifest)) base::prefault_heap(kRangeMemorySize);
+  ASSIGN_OR_RETURN(SampleTotals totals, read_enough_samples(manifest, ranges));
   manifest.set_is_grouped_by_label(totals.weight_sum == 0 ||
                                    (manifest.label_type() != pb::LABEL_IGNORED &&
                                     totals.grouping_test.is_first_label_grouped()) ||
                                    totals.grouping_test.has_grouped_further_label());
-  if (const auto new_windows = list_sample_windows(manifest); new_windows != windows) {
-    ASSIGN_OR_RETURN(totals, read_enough_samples(manifest, new_windows));
+  if (const auto new_ranges = list_sample_ranges(manifest); new_ranges != ranges) {
+    ASSIGN_OR_RETURN(totals, read_enough_samples(manifest, new_ranges));
   }
   const double row_count = totals.counts.row_count;
   if (row_count == 0) return totals.coverage;

@@ -221,7 +221,7 @@ class FileConverter {
     server::RecordWriter writer;
     RETURN_IF_ERROR(
         target.start_checkpoint(history.shard, log_.get_entry(history.end_index).position, writer));
-    return rows.write_chunks([&](const table::ShardSnapshot::Chunk& chunk) {
+    return rows.write_chunks([&](const table::ShardCursor::Chunk& chunk) {
       return target.write_chunk(history.shard, chunk, writer);
     });
   }

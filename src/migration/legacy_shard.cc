@@ -103,7 +103,7 @@ void LegacyShard::close_window(protocol::Clock previous_min_clock, protocol::Clo
 }
 
 Status LegacyShard::write_chunks(
-    absl::FunctionRef<Status(const table::ShardSnapshot::Chunk&)> write_chunk) const {
+    absl::FunctionRef<Status(const table::ShardCursor::Chunk&)> write_chunk) const {
   for (uint32_t table_index = 0; table_index < tables_.size(); ++table_index) {
     const Table& source = tables_[table_index];
     std::vector<std::pair<uint64_t, size_t>> entries(source.row_ids.begin(), source.row_ids.end());

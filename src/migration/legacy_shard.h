@@ -29,7 +29,7 @@ class LegacyShard {
 
   // Calls write_chunk for the chunks of a current checkpoint.
   Status write_chunks(
-      absl::FunctionRef<Status(const table::ShardSnapshot::Chunk&)> write_chunk) const;
+      absl::FunctionRef<Status(const table::ShardCursor::Chunk&)> write_chunk) const;
 
  private:
   struct Table {

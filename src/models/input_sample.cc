@@ -4,7 +4,7 @@
 
 #include "data/input_segments.h"
 #include "data/range_scan.h"
-#include "data/sample_windows.h"
+#include "data/sample_ranges.h"
 
 namespace spotps::models {
 namespace {
@@ -34,13 +34,14 @@ Status read_probes(const pb::Manifest& manifest, size_t probe_count, size_t rows
   const uint64_t max_length = data::estimate_position_count(
       manifest, std::clamp<double>(kMaxFeaturesPerProbe / (manifest.mean_feature_count() + 1), 2,
                                    rows_per_probe));
-  const std::vector<data::PositionRange> windows = data::list_sample_windows(manifest);
+  const std::vector<data::PositionRange> sample_ranges = data::list_sample_ranges(manifest);
   std::vector<data::PositionRange> probes;
-  for (size_t index = 0; index < windows.size(); ++index) {
-    const size_t count = data::get_part_offset(probe_count, index + 1, windows.size()) -
-                         data::get_part_offset(probe_count, index, windows.size());
+  for (size_t index = 0; index < sample_ranges.size(); ++index) {
+    const size_t count = data::get_part_offset(probe_count, index + 1, sample_ranges.size()) -
+                         data::get_part_offset(probe_count, index, sample_ranges.size());
     for (size_t probe = 0; probe < count; ++probe) {
-      const data::PositionRange range = locate_probe(windows[index], probe, count, max_length);
+      const data::PositionRange range =
+          locate_probe(sample_ranges[index], probe, count, max_length);
       if (range.begin < range.end) probes.push_back(range);
     }
   }

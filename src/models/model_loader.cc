@@ -138,7 +138,7 @@ Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) co
       if (spec_.has_restore()) {
         std::memcpy(row, previous_row, layout.row_bytes);
       } else {
-        protocol::convert_row_for_next_run(previous_layout, previous_row, layout, row);
+        protocol::convert_row_for_next_job(previous_layout, previous_row, layout, row);
         adjust_initial_row(spec_, table, layout, keys[row_index], row);
       }
     }

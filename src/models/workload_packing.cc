@@ -78,7 +78,7 @@ bool has_secrets(const std::string& serialized_workload) {
   };
   return std::ranges::any_of(workload.manifest().files(), has_secret) ||
          std::ranges::any_of(workload.validation_manifest().files(), has_secret) ||
-         std::ranges::any_of(workload.rowless_files(), has_secret);
+         std::ranges::any_of(workload.empty_files(), has_secret);
 }
 
 // Returns "" if even the summary is too large.
@@ -90,7 +90,7 @@ std::string summarize_workload(const std::string& serialized_workload) {
     manifest.clear_layouts();
   };
   remove_files(*workload.mutable_manifest());
-  workload.clear_rowless_files();
+  workload.clear_empty_files();
   if (workload.has_validation_manifest()) remove_files(*workload.mutable_validation_manifest());
   return workload.ByteSizeLong() <= kMaxInlineBytes ? workload.SerializeAsString() : "";
 }

@@ -38,7 +38,7 @@ constexpr const char* kThrottlingAwsErrorCodes[] = {"Throttling", "ThrottlingExc
 struct Transfer {
   const HttpRequest& request;
   CURL* handle = nullptr;
-  bool is_cut_off = false;
+  bool is_truncated = false;
   bool has_complete_headers = false;
   HttpAttempt attempt;
   char error_text[CURL_ERROR_SIZE] = {};
@@ -61,7 +61,7 @@ size_t append_body(char* data, size_t /*element_size*/, size_t size, Transfer* t
   const size_t appended_size =
       std::min(size - copied_size, request.max_body_size - response.body.size());
   response.body.append(data + copied_size, appended_size);
-  transfer->is_cut_off = copied_size + appended_size < size;
+  transfer->is_truncated = copied_size + appended_size < size;
   return copied_size + appended_size;
 }
 
@@ -91,20 +91,20 @@ class ProgressMonitor {
     if (current.byte_count >= last_progress_.byte_count + min_byte_count) last_progress_ = current;
     attempt.is_stalled = current.time - last_progress_.time > request_.stall_timeout;
 
-    if (!attempt.has_connected || attempt.is_stalled) window_start_ = current;
-    const std::chrono::duration<double> window = current.time - window_start_.time;
-    if (window_start_.byte_count == 0) {
-      attempt.first_byte_latency = window;
+    if (!attempt.has_connected || attempt.is_stalled) interval_start_ = current;
+    const std::chrono::duration<double> interval = current.time - interval_start_.time;
+    if (interval_start_.byte_count == 0) {
+      attempt.first_byte_latency = interval;
       attempt.is_slow = current.byte_count == 0 && request_.first_byte_timeout > 0s &&
-                        window > request_.first_byte_timeout;
-      if (current.byte_count > 0) window_start_ = current;
+                        interval > request_.first_byte_timeout;
+      if (current.byte_count > 0) interval_start_ = current;
       return;
     }
     const bool is_uploaded = request_.method != "GET" && current.byte_count >= request_.body.size();
-    if (is_uploaded || window < request_.rate_window) return;
+    if (is_uploaded || interval < request_.rate_interval) return;
     attempt.is_slow = current.byte_count <
-                      window_start_.byte_count + request_.min_bytes_per_second * window.count();
-    window_start_ = current;
+                      interval_start_.byte_count + request_.min_bytes_per_second * interval.count();
+    interval_start_ = current;
   }
 
  private:
@@ -116,7 +116,7 @@ class ProgressMonitor {
   const HttpRequest& request_;
   const SteadyClock::time_point start_time_ = SteadyClock::now();
   Sample last_progress_{start_time_};
-  Sample window_start_{start_time_};
+  Sample interval_start_{start_time_};
 };
 
 // libcurl trusts a bundle and a directory. Given both, it parses the whole bundle for every
@@ -240,7 +240,7 @@ CURLcode perform_transfer(CURLM* multi_handle, Transfer& transfer) {
     response.headers[absl::AsciiStrToLower(header->name)] = header->value;
   }
   base::get_curl().easy_reset(handle);  // Keeps the connections.
-  return transfer.is_cut_off ? CURLE_OK : code;
+  return transfer.is_truncated ? CURLE_OK : code;
 }
 
 bool is_permanent_error(CURLcode code) {

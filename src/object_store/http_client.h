@@ -13,7 +13,7 @@
 namespace spotps::object_store {
 
 inline constexpr size_t kMaxErrorBodySize = 16 << 10;
-inline constexpr std::chrono::milliseconds kFirstRateWindow = std::chrono::seconds(2);
+inline constexpr std::chrono::milliseconds kFirstRateInterval = std::chrono::seconds(2);
 
 struct S3SigningKey {
   std::string scope;  // As CURLOPT_AWS_SIGV4: the providers, the region and the service.
@@ -34,10 +34,10 @@ struct HttpRequest {
   std::chrono::milliseconds local_service_timeout{0};
   // If not empty, receives the body of a response with status 206.
   std::span<char> destination;
-  // An attempt ends if its mean rate in a rate_window is lower than this. Of a write, only the
+  // An attempt ends if its mean rate in a rate_interval is lower than this. Of a write, only the
   // upload counts.
   double min_bytes_per_second = 0;
-  std::chrono::milliseconds rate_window = kFirstRateWindow;
+  std::chrono::milliseconds rate_interval = kFirstRateInterval;
   // If not 0, an attempt ends if no body byte has moved this long after it connected.
   std::chrono::duration<double> first_byte_timeout{0};
   std::chrono::milliseconds stall_timeout = std::chrono::seconds(10);

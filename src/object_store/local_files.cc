@@ -52,17 +52,17 @@ Status add_path(const std::string& path, int depth, std::vector<FileInfo>& files
 class LocalMarkerLookup final : public MarkerLookup {
  public:
   Result<bool> has_directory(const std::string& directory,
-                             const std::vector<std::string>& /*usual_names*/) override {
+                             const std::vector<std::string>& /*marker_file_names*/) override {
     return is_accessible(directory, F_OK);
   }
 
   Result<std::vector<std::string>> list_names(
       const std::string& directory, const std::string& prefix,
-      const std::vector<std::string>& usual_names) override {
+      const std::vector<std::string>& marker_file_names) override {
     ASSIGN_OR_RETURN(const bool is_readable, is_accessible(directory, R_OK));
     if (!is_readable) {
       std::vector<std::string> names;
-      for (const std::string& name : usual_names) {
+      for (const std::string& name : marker_file_names) {
         ASSIGN_OR_RETURN(const bool exists, is_accessible(directory + name, F_OK));
         if (exists) names.push_back(name);
       }

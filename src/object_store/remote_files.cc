@@ -15,7 +15,7 @@
 namespace spotps::object_store {
 namespace {
 
-constexpr std::chrono::milliseconds kMaxRateWindow = std::chrono::minutes(1);
+constexpr std::chrono::milliseconds kMaxRateInterval = std::chrono::minutes(1);
 constexpr size_t kMaxListingBodySize = 16 << 20;
 
 Status make_read_error(const std::string& url, const Status& error) {
@@ -46,14 +46,14 @@ class RangeClient {
   // The body of a response with status 206 goes to bytes.
   Result<HttpResponse> fetch_range(uint64_t offset, std::span<char> bytes,
                                    const std::string& version,
-                                   std::chrono::milliseconds rate_window = kFirstRateWindow) {
+                                   std::chrono::milliseconds rate_interval = kFirstRateInterval) {
     const size_t size = bytes.size();
     HttpRequest request{.url = url_,
                         .headers = {fmt::format("Range: bytes={}-{}", offset, offset + size - 1)},
                         .max_body_size = size + kMaxErrorBodySize,
                         .accepts_gzip = is_stored_as_gzip_,
                         .destination = bytes,
-                        .rate_window = rate_window,
+                        .rate_interval = rate_interval,
                         .retry = retry_};
     // If-Match never matches a weak ETag.
     if (version.starts_with('"')) request.headers.push_back("If-Match: " + version);
@@ -142,26 +142,26 @@ class S3MarkerLookup final : public MarkerLookup {
   }
 
   Result<bool> has_directory(const std::string& directory,
-                             const std::vector<std::string>& usual_names) override {
+                             const std::vector<std::string>& marker_file_names) override {
     if (directory.starts_with(listed_prefix_)) {
       return !select_names(objects_, directory, directory.size()).empty();
     }
     const auto objects = list_first_page(directory);
     if (objects.ok()) return !objects->empty();
     if (objects.status().code() != ErrorCode::kPermissionDenied) return objects.status();
-    ASSIGN_OR_RETURN(const auto names, select_readable_names(directory, usual_names));
+    ASSIGN_OR_RETURN(const auto names, select_readable_names(directory, marker_file_names));
     return !names.empty();
   }
 
   Result<std::vector<std::string>> list_names(
       const std::string& directory, const std::string& prefix,
-      const std::vector<std::string>& usual_names) override {
+      const std::vector<std::string>& marker_file_names) override {
     const std::string url = directory + prefix;
     if (url.starts_with(listed_prefix_)) return select_names(objects_, url, directory.size());
     const auto objects = prefix.empty() ? list_first_page(url) : list_s3_prefix(url, retry_);
     // A policy may allow listing only under the input's prefix.
     if (objects.status().code() == ErrorCode::kPermissionDenied) {
-      return select_readable_names(directory, usual_names);
+      return select_readable_names(directory, marker_file_names);
     }
     RETURN_IF_ERROR(objects.status());
     return select_names(*objects, url, directory.size());
@@ -252,10 +252,10 @@ class RemoteSource final : public ByteSource {
   // Returns the number of bytes read, at least 1. A server may send only the start of a range.
   Result<size_t> read_some(uint64_t offset, std::span<char> bytes) {
     ASSIGN_OR_RETURN(const HttpResponse response,
-                     client_.fetch_range(offset, bytes, file_.version, rate_window_));
+                     client_.fetch_range(offset, bytes, file_.version, rate_interval_));
     // If new connections are no faster, they are tried less and less often.
-    rate_window_ =
-        response.is_incomplete ? std::min(2 * rate_window_, kMaxRateWindow) : kFirstRateWindow;
+    rate_interval_ = response.is_incomplete ? std::min(2 * rate_interval_, kMaxRateInterval)
+                                            : kFirstRateInterval;
     if (has_changed(response)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "{} changed during the job: it no longer has {} bytes and version {}",
@@ -293,7 +293,7 @@ class RemoteSource final : public ByteSource {
   const FileInfo file_;
   const RetryPolicy retry_;
   RangeClient client_;
-  std::chrono::milliseconds rate_window_ = kFirstRateWindow;
+  std::chrono::milliseconds rate_interval_ = kFirstRateInterval;
 };
 
 }  // namespace

@@ -169,7 +169,7 @@ Result<HttpResponse> retry_request(HttpRequest request,
       if (attempt.byte_count == 0) {
         latency_scale *= 2;
       } else {
-        request.rate_window *= 2;
+        request.rate_interval *= 2;
       }
       continue;
     }

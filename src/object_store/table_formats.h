@@ -15,16 +15,16 @@ class MarkerLookup {
  public:
   virtual ~MarkerLookup() = default;
 
-  // If directory may not be listed, it is recognized by any of usual_names that may be read.
+  // If directory may not be listed, it is recognized by any of marker_file_names that may be read.
   virtual Result<bool> has_directory(const std::string& directory,
-                                     const std::vector<std::string>& usual_names) = 0;
+                                     const std::vector<std::string>& marker_file_names) = 0;
 
   // Returns the names in directory that start with prefix; for an empty prefix, possibly only the
-  // first page of a listing. If directory may not be listed, returns those of usual_names that may
-  // be read.
+  // first page of a listing. If directory may not be listed, returns those of marker_file_names
+  // that may be read.
   virtual Result<std::vector<std::string>> list_names(
       const std::string& directory, const std::string& prefix,
-      const std::vector<std::string>& usual_names) = 0;
+      const std::vector<std::string>& marker_file_names) = 0;
 };
 
 // Returns the root of a table that the file would belong to, if is_denied holds for the directory

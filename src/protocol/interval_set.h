@@ -8,7 +8,7 @@
 
 namespace spotps::protocol {
 
-// A set of integers whose size in memory is proportional to its number of runs.
+// A set of integers whose size in memory is proportional to its number of intervals.
 class IntervalSet {
  public:
   // Inserts [begin, end).
@@ -16,10 +16,10 @@ class IntervalSet {
   bool contains(uint64_t value) const;
   size_t get_interval_count() const { return ends_by_begin_.size(); }
 
-  // Removes the lowest run and returns its end. Requires a non-empty set.
+  // Removes the lowest interval and returns its end. Requires a non-empty set.
   uint64_t remove_first_interval();
 
-  // Alternating gap and run lengths.
+  // Alternating gap and interval lengths.
   std::vector<uint64_t> encode() const;
   static IntervalSet decode(absl::Span<const uint64_t> lengths);
 

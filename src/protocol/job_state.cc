@@ -14,7 +14,7 @@
 namespace spotps::protocol {
 namespace {
 
-constexpr uint32_t kSnapshotFormatVersion = 3;  // Earlier versions are subsets.
+constexpr uint32_t kStateFormatVersion = 3;  // Earlier versions are subsets.
 constexpr int kMaxEndedJobCount = 4096;
 constexpr size_t kMaxCommittedIntervalCount = 32768;
 
@@ -47,47 +47,45 @@ void add_counters(const pb::JobCounters& added, pb::JobCounters& totals) {
   if (added.has_worker_usage()) add_usage(added.worker_usage(), *totals.mutable_worker_usage());
 }
 
-Result<JobState> JobState::restore(const pb::JobSnapshot& snapshot) {
-  if (snapshot.format_version() < 1 || snapshot.format_version() > kSnapshotFormatVersion) {
-    return make_error(ErrorCode::kDataLoss,
-                      "the job snapshot has format_version {}; expected 1 to {}",
-                      snapshot.format_version(), kSnapshotFormatVersion);
+Result<JobState> JobState::restore(const pb::EncodedJobState& encoded) {
+  if (encoded.format_version() < 1 || encoded.format_version() > kStateFormatVersion) {
+    return make_error(ErrorCode::kDataLoss, "the job state has format_version {}; expected 1 to {}",
+                      encoded.format_version(), kStateFormatVersion);
   }
   JobState state;
-  state.fields_ = snapshot;
+  state.fields_ = encoded;
   state.fields_.clear_open_clocks();
   state.fields_.clear_decided_attempts();
   state.fields_.clear_committed_attempts();
-  state.decided_attempts_ = IntervalSet::decode(snapshot.decided_attempts());
-  state.committed_attempts_ = IntervalSet::decode(snapshot.committed_attempts());
-  for (const auto& open_clock : snapshot.open_clocks()) {
+  state.decided_attempts_ = IntervalSet::decode(encoded.decided_attempts());
+  state.committed_attempts_ = IntervalSet::decode(encoded.committed_attempts());
+  for (const auto& open_clock : encoded.open_clocks()) {
     for (const uint32_t partition : open_clock.partitions()) {
       state.mark_committed({.clock = open_clock.clock(), .partition = partition});
     }
   }
-  const pb::JobPhase phase = snapshot.phase();
-  if (snapshot.format_version() == 1 &&
-      (phase == pb::PHASE_EXPORTED || phase == pb::PHASE_FAILED)) {
-    state.end_job(phase, snapshot.failure_reason());
+  const pb::JobPhase phase = encoded.phase();
+  if (encoded.format_version() == 1 && (phase == pb::PHASE_EXPORTED || phase == pb::PHASE_FAILED)) {
+    state.end_job(phase, encoded.failure_reason());
   }
   return state;
 }
 
-pb::JobSnapshot JobState::make_snapshot() const {
-  pb::JobSnapshot snapshot = fields_;
-  snapshot.set_format_version(kSnapshotFormatVersion);
-  for (const uint64_t length : decided_attempts_.encode()) snapshot.add_decided_attempts(length);
+pb::EncodedJobState JobState::encode_state() const {
+  pb::EncodedJobState encoded = fields_;
+  encoded.set_format_version(kStateFormatVersion);
+  for (const uint64_t length : decided_attempts_.encode()) encoded.add_decided_attempts(length);
   for (const uint64_t length : committed_attempts_.encode()) {
-    snapshot.add_committed_attempts(length);
+    encoded.add_committed_attempts(length);
   }
   for (const auto& [clock, open_clock] : open_clocks_) {
-    auto& entry = *snapshot.add_open_clocks();
+    auto& entry = *encoded.add_open_clocks();
     entry.set_clock(clock);
     for (uint32_t partition = 0; partition < open_clock.is_committed.size(); ++partition) {
       if (open_clock.is_committed[partition]) entry.add_partitions(partition);
     }
   }
-  return snapshot;
+  return encoded;
 }
 
 Result<pb::LogBatch> JobState::apply_batch(std::string_view serialized_batch) {

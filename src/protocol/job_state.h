@@ -20,8 +20,8 @@ void add_counters(const pb::JobCounters& added, pb::JobCounters& totals);
 // The deterministic fold of the commit log. Coordinators and servers each keep one.
 class JobState {
  public:
-  static Result<JobState> restore(const pb::JobSnapshot& snapshot);
-  pb::JobSnapshot make_snapshot() const;
+  static Result<JobState> restore(const pb::EncodedJobState& encoded);
+  pb::EncodedJobState encode_state() const;
 
   // Applies a serialized LogBatch and returns it parsed. Returns kDataLoss, and changes nothing,
   // unless it parses and follows get_log_index() and get_log_hash().
@@ -110,8 +110,8 @@ class JobState {
   void commit_unit(const pb::UnitCommitted& commit);
   void mark_committed(UnitId unit);
 
-  // Every field of the snapshot except those that the members below hold.
-  pb::JobSnapshot fields_;
+  // Every field of the encoded state except those that the members below hold.
+  pb::EncodedJobState fields_;
   std::map<Clock, OpenClock> open_clocks_;
   IntervalSet decided_attempts_;
   IntervalSet committed_attempts_;

@@ -32,14 +32,14 @@ bool may_send(net::PeerRole role, pb::Message::BodyCase type) {
     case Message::kServerReport:
     case Message::kPullReply:
     case Message::kStageReply:
-    case Message::kSnapshotReply:
+    case Message::kShardCopyReply:
     case Message::kUploadReply:
     case Message::kLookupReply:
     case Message::kReplicaQueryReply:
     case Message::kSliceRequest:
     case Message::kSliceReply:
       return is_server;
-    case Message::kSnapshotRequest:
+    case Message::kShardCopyRequest:
     case Message::kReplicaQuery:
       return is_server || is_operator;
     case Message::kStatusRequest:

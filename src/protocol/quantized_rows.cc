@@ -347,11 +347,6 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void add_quantized_row(const std::byte* row, 
   decode_row(row, bit_count, sums, [](float& sum, float value) { sum += value; });
 }
 
-bool is_quantized_row_finite(const std::byte* row, uint32_t bit_count, size_t value_count) {
-  const QuantizedRows format{value_count, bit_count};
-  return format.are_rows_finite({row, format.get_row_bytes()});
-}
-
 void QuantizedRows::encode_rows(std::span<const float* const> rows,
                                 std::optional<uint64_t> first_seed, std::byte* wire_rows) const {
   const size_t row_bytes = get_row_bytes();

@@ -22,7 +22,7 @@ namespace spotps::protocol {
 constexpr size_t kQuantizedGroupSize = 64;
 constexpr uint32_t kMinQuantizedBitCount = 2;
 constexpr uint32_t kMaxQuantizedBitCount = 8;
-// Values up to this magnitude give a row for which is_quantized_row_finite.
+// Values up to this magnitude give rows that pass QuantizedRows::are_rows_finite.
 constexpr float kMaxQuantizedMagnitude = 0x1p126F;
 
 constexpr bool is_quantized_bit_count(uint32_t bit_count) {
@@ -45,9 +45,6 @@ void quantize_row_stochastically(std::span<const float> values, uint32_t bit_cou
 // Both give the same bits on every instruction set.
 void decode_quantized_row(const std::byte* row, uint32_t bit_count, std::span<float> values);
 void add_quantized_row(const std::byte* row, uint32_t bit_count, std::span<float> sums);
-
-// Returns whether every code would decode to a finite value.
-bool is_quantized_row_finite(const std::byte* row, uint32_t bit_count, size_t value_count);
 
 // Consecutive wire rows. These functions are several times faster than those above for short rows.
 struct QuantizedRows {

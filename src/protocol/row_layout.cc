@@ -81,7 +81,7 @@ Status check_warm_start_compatible(const pb::TableSpec& previous_spec, const pb:
                     previous_format, format);
 }
 
-void convert_row_for_next_run(const RowLayout& previous_layout, const std::byte* previous_row,
+void convert_row_for_next_job(const RowLayout& previous_layout, const std::byte* previous_row,
                               const RowLayout& layout, std::byte* row) {
   std::memcpy(row, previous_row, layout.metadata_offset);
   std::fill(row + layout.metadata_offset, row + layout.row_bytes, std::byte{0});

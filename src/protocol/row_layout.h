@@ -15,7 +15,7 @@ namespace spotps::protocol {
 struct RowMetadata {
   // 0 once the key is admitted. Until then, the high byte is the count's get_admission_epoch.
   uint16_t missing_occurrence_count = 0;
-  uint16_t idle_run_count = 0;  // Runs started since the last update.
+  uint16_t idle_run_count = 0;  // Jobs started since the last update.
 };
 
 // A stored row is `dimension` values at offset 0, the optimizer's float32 state, and the optional
@@ -74,9 +74,9 @@ bool is_row_exported(const pb::TableSpec& spec, const RowLayout& layout, const s
 // table of spec. Hyperparameters, admission and expiry may differ.
 Status check_warm_start_compatible(const pb::TableSpec& previous_spec, const pb::TableSpec& spec);
 
-// Converts an exported row of a compatible table into the row that starts the next run, one run
+// Converts an exported row of a compatible table into the row that starts the next job, one job
 // older. Both rows may be unaligned.
-void convert_row_for_next_run(const RowLayout& previous_layout, const std::byte* previous_row,
+void convert_row_for_next_job(const RowLayout& previous_layout, const std::byte* previous_row,
                               const RowLayout& layout, std::byte* row);
 
 }  // namespace spotps::protocol

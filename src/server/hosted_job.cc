@@ -29,7 +29,7 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
       pulls_(context_, transport, replicas_, retained_pulls_),
       stages_(context_, transport, replicas_, retained_pulls_, storage_.get_admission(),
               storage_.get_wal()),
-      snapshots_(context_, transport, replicas_),
+      shard_copies_(context_, transport, replicas_),
       exports_(context_, transport, replicas_) {
   replicas_.get_memory().set_measurement_handler([this] {
     replicas_.get_memory().renew_reply_budget(storage_.get_admission().get_reserved_growth_bytes());
@@ -45,7 +45,8 @@ void HostedJob::handle_request(Request request) {
   if (slice_fetcher_.owns_connection(request.connection))
     return slice_fetcher_.handle_reply(request.connection, message, request.payload);
   if (message.has_slice_reply()) return;  // Its connection has timed out.
-  if (message.has_snapshot_reply() || message.has_replica_query_reply() || message.has_refusal()) {
+  if (message.has_shard_copy_reply() || message.has_replica_query_reply() ||
+      message.has_refusal()) {
     catch_up_.handle_reply(request.connection, message, std::move(request.payload));
     return;
   }
@@ -65,19 +66,18 @@ Status HostedJob::dispatch_request(const Request& request) {
       return {};
     case pb::Message::kStageRequest:
       return stages_.handle_request(request);
-    case pb::Message::kSnapshotRequest:
-      snapshots_.handle_snapshot_request(request);
+    case pb::Message::kShardCopyRequest:
+      shard_copies_.handle_shard_copy_request(request);
       return {};
     case pb::Message::kSliceRequest:
-      answer_slice_request(request, replicas_, context_.get_options().snapshot_chunk_bytes,
-                           transport_);
+      answer_slice_request(request, replicas_, context_.get_options().scan_chunk_bytes, transport_);
       return {};
     case pb::Message::kUploadRequest:
       return exports_.handle_upload_request(request);
     case pb::Message::kLookupRequest:
       return exports_.handle_lookup_request(request);
     case pb::Message::kReplicaQuery:
-      snapshots_.handle_replica_query(request);
+      shard_copies_.handle_replica_query(request);
       return {};
     default:
       return make_error(
@@ -96,7 +96,7 @@ void HostedJob::handle_close(net::ConnectionId connection) {
   catch_up_.handle_close(connection);
   slice_fetcher_.handle_close(connection);
   pulls_.handle_close(connection);
-  snapshots_.handle_close(connection);
+  shard_copies_.handle_close(connection);
 }
 
 pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
@@ -109,7 +109,7 @@ pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   retained_pulls_.drop_decided_attempts(log_);
   stages_.run_maintenance();
   replicas_.get_snapshot_scans().run_maintenance();
-  snapshots_.release_idle_sessions();
+  shard_copies_.release_idle_sessions();
   exports_.run_maintenance();
 
   pb::ServerReport report;

@@ -7,7 +7,7 @@
 #include "server/replication/storage_manager.h"
 #include "server/services/export_service.h"
 #include "server/services/pull_service.h"
-#include "server/services/snapshot_service.h"
+#include "server/services/shard_copy_service.h"
 #include "server/services/stage_service.h"
 
 namespace spotps::server {
@@ -54,7 +54,7 @@ class HostedJob {
   RetainedPulls retained_pulls_;
   PullService pulls_;
   StageService stages_;
-  SnapshotService snapshots_;
+  ShardCopyService shard_copies_;
   ExportService exports_;
 };
 

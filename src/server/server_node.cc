@@ -252,10 +252,10 @@ class ServerNode::Implementation final : public net::TransportHandler,
   }
 
   Status apply_log_update(const pb::LogUpdate& update) {
-    if (update.snapshot().log_index() > log_.get_last_index()) {
-      RETURN_IF_ERROR(log_.install_snapshot(update.snapshot()));
+    if (update.base_state().log_index() > log_.get_last_index()) {
+      RETURN_IF_ERROR(log_.install_base_state(update.base_state()));
       RETURN_IF_ERROR(follow_job_state());
-      if (job_) job_->get_replicas().handle_log_snapshot();
+      if (job_) job_->get_replicas().handle_base_state();
     }
     for (const std::string& serialized_batch : update.batches()) {
       if (context_.is_stopped()) break;

@@ -74,9 +74,9 @@ struct ServerOptions {
   uint64_t staged_bytes_budget = uint64_t{2} << 30;
   // Pulled keys up to this total size are kept for the stages of their attempts.
   uint64_t retained_pull_bytes = uint64_t{256} << 20;
-  // The size of a snapshot chunk and of a checkpoint block; at least one row is included.
-  uint64_t snapshot_chunk_bytes = uint64_t{1} << 20;
-  // Snapshots that one server installs at once.
+  // The size of a shard copy chunk and of a checkpoint block; at least one row is included.
+  uint64_t scan_chunk_bytes = uint64_t{1} << 20;
+  // Shard copies that one server installs at once.
   uint32_t max_transfer_count = 4;
   // Checkpoints that one server writes or loads at once.
   uint32_t max_checkpoint_count = 4;

@@ -3,7 +3,7 @@
 #include <future>
 #include <stop_token>
 
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -12,7 +12,7 @@ namespace spotps::submit {
 template <typename Value>
 class BackgroundTask {
  public:
-  BackgroundTask(RunOptions options, std::function<Value(const RunOptions&)> function)
+  BackgroundTask(SubmitterOptions options, std::function<Value(const SubmitterOptions&)> function)
       : stop_forwarder_(options.stop_token, [this] { stop_source_.request_stop(); }) {
     options.stop_token = stop_source_.get_token();
     future_ = std::async(std::launch::async, std::move(function), std::move(options));

@@ -15,7 +15,7 @@ constexpr base::Duration kPollInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-QueueTicket::QueueTicket(const RunOptions& options)
+QueueTicket::QueueTicket(const SubmitterOptions& options)
     : options_(options), task_(options, std::bind_front(&QueueTicket::renew_position, this)) {}
 
 Status QueueTicket::wait_for_turn(absl::FunctionRef<bool(const pb::JobReply&)> may_resume) {
@@ -41,7 +41,7 @@ Status QueueTicket::wait_for_turn(absl::FunctionRef<bool(const pb::JobReply&)> m
   }
 }
 
-Status QueueTicket::renew_position(const RunOptions& options) {
+Status QueueTicket::renew_position(const SubmitterOptions& options) {
   // It has no stop token, because it must still send the last request after the stop.
   ASSIGN_OR_RETURN(const auto client, client::OperatorClient::create(options.cluster));
   pb::Message request;

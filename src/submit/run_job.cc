@@ -54,7 +54,7 @@ constexpr base::Duration kBadRowSearchTimeout = 30s;
 constexpr std::string_view kRollbackReason = "etcd was rolled back";
 
 // Returns whether spec is a second job of the command, and on the input, that metadata records.
-bool is_duplicate_job(const RunOptions& options, const pb::JobSpec& spec,
+bool is_duplicate_job(const SubmitterOptions& options, const pb::JobSpec& spec,
                       const pb::ModelMetadata& metadata) {
   const auto& settings = metadata.job_settings();
   return spec.command_fingerprint() == options.command_identity.command_fingerprint &&
@@ -66,7 +66,7 @@ bool is_duplicate_job(const RunOptions& options, const pb::JobSpec& spec,
 
 // A command may have crashed between the model's publication and the log record, or have submitted
 // its job after its duplicate's publication. A restore of etcd may have revived the job.
-Status finish_job_if_sealed(const RunOptions& options, const pb::ModelMetadata& metadata) {
+Status finish_job_if_sealed(const SubmitterOptions& options, const pb::ModelMetadata& metadata) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   const base::Duration timeout = std::min(options.outage_timeout, kOptionalRequestTimeout);
@@ -86,7 +86,7 @@ Status finish_job_if_sealed(const RunOptions& options, const pb::ModelMetadata& 
 }
 
 // Returns nullopt unless the output has a model.
-Result<std::optional<uint64_t>> find_published_job(const RunOptions& options) {
+Result<std::optional<uint64_t>> find_published_job(const SubmitterOptions& options) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
   ASSIGN_OR_RETURN(const bool has_model, output->has_model());
   if (!has_model) return std::optional<uint64_t>();
@@ -96,7 +96,7 @@ Result<std::optional<uint64_t>> find_published_job(const RunOptions& options) {
 }
 
 // For a job that this command has submitted or resumed, whatever has become of its input since.
-Status confirm_model_of_job(RunOptions options, uint64_t job_id) {
+Status confirm_model_of_job(SubmitterOptions options, uint64_t job_id) {
   options.job_id = job_id;
   return confirm_published_model(options).status();
 }
@@ -111,7 +111,7 @@ void warn_if_unfinished(const Status& finish_status) {
 
 class JobRunner {
  public:
-  JobRunner(const RunOptions& options, client::OperatorClient& client)
+  JobRunner(const SubmitterOptions& options, client::OperatorClient& client)
       : options_(options), client_(client) {}
 
   Status run_new_or_unfinished_job(pb::JobSpec requested_spec) {
@@ -198,7 +198,7 @@ class JobRunner {
     if (options_.snapshot_interval == base::Duration::zero())
       return wait_until_sealed(spec, validation);
     std::optional<BackgroundTask<void>> writer;
-    writer.emplace(options_, [&](const RunOptions& options) {
+    writer.emplace(options_, [&](const SubmitterOptions& options) {
       write_snapshots(options, spec, workload_, options.snapshot_interval - unsaved_time_);
     });
     Status status = wait_until_sealed(spec, validation);
@@ -334,8 +334,9 @@ class JobRunner {
         if (status.loader_count() > 0) last_worker_loader_time = now;
         if (!loader && (models::get_load_location(spec).empty() ||
                         now - last_worker_loader_time > kWorkerLoaderTimeout)) {
-          loader.emplace(options_,
-                         [&](const RunOptions& options) { return load_warm_start(options, spec); });
+          loader.emplace(options_, [&](const SubmitterOptions& options) {
+            return load_warm_start(options, spec);
+          });
         }
         if (loader && loader->has_value()) {
           RETURN_IF_ERROR(pause_on_error(spec, loader->take_value()));
@@ -451,12 +452,12 @@ class JobRunner {
     }
   }
 
-  const RunOptions& options_;
+  const SubmitterOptions& options_;
   client::OperatorClient& client_;
   // Both are of the job in force.
   uint64_t job_id_ = 0;
   pb::Workload workload_;
-  RunMeasurements measurements_;
+  JobMeasurements measurements_;
   bool is_training_delayed_ = false;
   // The most training time before this command that no snapshot may include.
   base::Duration unsaved_time_{};
@@ -464,13 +465,13 @@ class JobRunner {
 
 }  // namespace
 
-Result<pb::JobReply> fetch_latest_job(const RunOptions& options) {
+Result<pb::JobReply> fetch_latest_job(const SubmitterOptions& options) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   return client->fetch_job(0, options.outage_timeout);
 }
 
-Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
+Status run_job(const SubmitterOptions& options, const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   JobRunner runner(options, *client);
@@ -480,13 +481,13 @@ Status run_job(const RunOptions& options, const pb::JobSpec& spec) {
   return confirm_model_of_job(options, spec.job_id());
 }
 
-Status run_job_until_sealed(const RunOptions& options, client::OperatorClient& client,
+Status run_job_until_sealed(const SubmitterOptions& options, client::OperatorClient& client,
                             const pb::JobSpec& spec) {
   JobRunner runner(options, client);
   return runner.explain_refusal(runner.run_until_sealed(spec));
 }
 
-Result<uint64_t> confirm_published_model(const RunOptions& options) {
+Result<uint64_t> confirm_published_model(const SubmitterOptions& options) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
   const std::string location = output->get_model_location();
   const Result<models::ModelFiles> model = models::find_model_files(location);

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
 // Returns the cluster's latest job, after waiting up to options.outage_timeout for a coordinator.
-Result<pb::JobReply> fetch_latest_job(const RunOptions& options);
+Result<pb::JobReply> fetch_latest_job(const SubmitterOptions& options);
 
 // Submits the job of spec, or resumes the unfinished one if it has the same ID; pins the validation
 // rows; loads the warm start; shows progress on standard error; writes
@@ -13,15 +13,15 @@ Result<pb::JobReply> fetch_latest_job(const RunOptions& options);
 //
 // Blocks, and may be called before the coordinators listen. After a crash or an error at any point,
 // the same call resumes the job. job_errors.h has the codes of the job's own outcomes.
-Status run_job(const RunOptions& options, const pb::JobSpec& spec);
+Status run_job(const SubmitterOptions& options, const pb::JobSpec& spec);
 
 // As run_job for a job that publishes no model, but returns once its units are committed.
-Status run_job_until_sealed(const RunOptions& options, client::OperatorClient& client,
+Status run_job_until_sealed(const SubmitterOptions& options, client::OperatorClient& client,
                             const pb::JobSpec& spec);
 
 // For an output that already has a model: returns its job ID if it is complete, and the same
 // command has published it from the same input. If options name a cluster that still has the
 // model's job, or a duplicate of it, that job is ended.
-Result<uint64_t> confirm_published_model(const RunOptions& options);
+Result<uint64_t> confirm_published_model(const SubmitterOptions& options);
 
 }  // namespace spotps::submit

@@ -8,7 +8,7 @@
 #include "base/buffer.h"
 
 // Lossless compression of records that each hold an 8-byte key and then 4-byte words. It is best if
-// they are in ascending order of hash_key, as in a snapshot.
+// they are in ascending order of hash_key, as in a scan.
 //
 // compressed records = u32 record count, and these arrays (array_codec.h):
 // - for each record, the difference of its hash's upper half from the previous one;

@@ -145,7 +145,7 @@ void ShardRows::modify_rows(uint32_t table, std::span<const uint64_t> hashes,
                             absl::FunctionRef<void(const RowBatch&)> modify_batch) {
   Table& target = get_or_create_table(table);
   target.modify_rows(hashes, [&](const RowBatch& batch) {
-    for (TableSnapshot* snapshot : target.snapshots) snapshot->preserve_rows(batch);
+    for (TableCursor* cursor : target.cursors) cursor->preserve_rows(batch);
     target.changes.add_hashes(batch.hashes);
     modify_batch(batch);
   });
@@ -347,8 +347,8 @@ uint64_t ShardRows::estimate_changed_bytes() const {
   return bytes;
 }
 
-ShardSnapshot::ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes, RowFormat format,
-                             ScanPurpose purpose)
+ShardCursor::ShardCursor(std::shared_ptr<ShardRows> rows, size_t chunk_bytes, RowFormat format,
+                         ScanPurpose purpose)
     : rows_(std::move(rows)),
       chunk_bytes_(chunk_bytes),
       format_(format),
@@ -356,18 +356,18 @@ ShardSnapshot::ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes
   for (auto& [index, table] : rows_->tables_) {
     ChangeFilter filter;
     if (purpose == ScanPurpose::kDelta) std::swap(filter, table.changes);
-    table.snapshots.push_back(
-        &unfinished_tables_.emplace_back(index, table, *rows_->pool_, std::move(filter)).snapshot);
+    table.cursors.push_back(
+        &unfinished_tables_.emplace_back(index, table, *rows_->pool_, std::move(filter)).cursor);
   }
   if (purpose != ScanPurpose::kCopy) rows_->restart_change_tracking();
   drop_finished_tables();
 }
 
-ShardSnapshot::~ShardSnapshot() {
+ShardCursor::~ShardCursor() {
   while (!unfinished_tables_.empty()) drop_next_table();
 }
 
-ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
+ShardCursor::Chunk ShardCursor::read_chunk() {
   Chunk chunk;
   if (!unfinished_tables_.empty()) {
     chunk.table = unfinished_tables_.front().table;
@@ -375,7 +375,7 @@ ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
     const size_t server_bytes = kKeyBytes + layout.server_row_bytes;
     const bool widens_rows = layout.is_narrow && format_ == RowFormat::kLayout;
     chunk.packed_row_bytes = widens_rows ? get_record_bytes(layout) : server_bytes;
-    chunk.packed_rows = unfinished_tables_.front().snapshot.read_chunk(
+    chunk.packed_rows = unfinished_tables_.front().cursor.read_chunk(
         chunk_bytes_ / chunk.packed_row_bytes * server_bytes);
     if (widens_rows) chunk.packed_rows = widen_packed_rows(layout, chunk.packed_rows.span());
     drop_finished_tables();
@@ -384,7 +384,7 @@ ShardSnapshot::Chunk ShardSnapshot::read_chunk() {
   return chunk;
 }
 
-uint64_t ShardSnapshot::compute_digest(const Chunk& chunk) {
+uint64_t ShardCursor::compute_digest(const Chunk& chunk) {
   uint64_t digest = 0;
   for (size_t offset = 0; offset < chunk.packed_rows.size(); offset += chunk.packed_row_bytes) {
     digest += base::hash_bytes(chunk.packed_rows.span().subspan(offset, chunk.packed_row_bytes),
@@ -393,14 +393,14 @@ uint64_t ShardSnapshot::compute_digest(const Chunk& chunk) {
   return digest;
 }
 
-void ShardSnapshot::drop_next_table() {
+void ShardCursor::drop_next_table() {
   UnfinishedTable& next = unfinished_tables_.front();
-  std::erase(rows_->tables_.at(next.table).snapshots, &next.snapshot);
+  std::erase(rows_->tables_.at(next.table).cursors, &next.cursor);
   unfinished_tables_.pop_front();
 }
 
-void ShardSnapshot::drop_finished_tables() {
-  while (!unfinished_tables_.empty() && unfinished_tables_.front().snapshot.is_finished())
+void ShardCursor::drop_finished_tables() {
+  while (!unfinished_tables_.empty() && unfinished_tables_.front().cursor.is_finished())
     drop_next_table();
 }
 

@@ -10,8 +10,8 @@
 
 #include "table/change_filter.h"
 #include "table/row_table.h"
+#include "table/table_cursor.h"
 #include "table/table_schema.h"
-#include "table/table_snapshot.h"
 
 namespace spotps::table {
 
@@ -76,12 +76,12 @@ class ShardRows {
   uint64_t estimate_changed_bytes() const;
 
  private:
-  friend class ShardSnapshot;
+  friend class ShardCursor;
 
   struct Table : RowTable {
     using RowTable::RowTable;
 
-    std::vector<TableSnapshot*> snapshots;
+    std::vector<TableCursor*> cursors;
     ChangeFilter changes;
     // The hash of every row that may have a gradient in the open window.
     absl::btree_set<uint64_t> window_hashes;
@@ -109,7 +109,7 @@ class ShardRows {
 };
 
 // The rows of a shard as they were at construction. It stays valid while they change.
-class ShardSnapshot {
+class ShardCursor {
  public:
   struct Chunk {
     uint32_t table = 0;
@@ -118,11 +118,11 @@ class ShardSnapshot {
     size_t packed_row_bytes = 0;
   };
 
-  ShardSnapshot(std::shared_ptr<ShardRows> rows, size_t chunk_bytes,
-                RowFormat format = RowFormat::kLayout, ScanPurpose purpose = ScanPurpose::kCopy);
-  ShardSnapshot(const ShardSnapshot&) = delete;
-  ShardSnapshot& operator=(const ShardSnapshot&) = delete;
-  ~ShardSnapshot();
+  ShardCursor(std::shared_ptr<ShardRows> rows, size_t chunk_bytes,
+              RowFormat format = RowFormat::kLayout, ScanPurpose purpose = ScanPurpose::kCopy);
+  ShardCursor(const ShardCursor&) = delete;
+  ShardCursor& operator=(const ShardCursor&) = delete;
+  ~ShardCursor();
 
   const std::vector<uint64_t>& get_row_counts() const { return row_counts_; }
 
@@ -136,10 +136,10 @@ class ShardSnapshot {
  private:
   struct UnfinishedTable {
     uint32_t table = 0;
-    TableSnapshot snapshot;
+    TableCursor cursor;
 
     UnfinishedTable(uint32_t table, const RowTable& rows, MemoryPool& pool, ChangeFilter filter)
-        : table(table), snapshot(rows, pool, std::move(filter)) {}
+        : table(table), cursor(rows, pool, std::move(filter)) {}
   };
 
   void drop_next_table();

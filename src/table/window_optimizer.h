@@ -36,7 +36,7 @@ class WindowOptimizer {
   float learning_rate_;
   float weight_decay_;
   int64_t window_count_;
-  double window_fraction_;  // One window's share of the examples of this run and all earlier ones.
+  double window_fraction_;  // One window's share of the examples of this job and all earlier ones.
 };
 
 }  // namespace spotps::table

@@ -45,13 +45,13 @@ class ShardProcess {
       apply_batch();
       const bool is_base = applied_index_ % 3 == 1;
       const protocol::LogPosition position = {applied_index_, applied_index_};
-      table::ShardSnapshot snapshot(rows_, 2000, table::RowFormat::kServer,
-                                    is_base ? ScanPurpose::kBase : ScanPurpose::kDelta);
+      table::ShardCursor cursor(rows_, 2000, table::RowFormat::kServer,
+                                is_base ? ScanPurpose::kBase : ScanPurpose::kDelta);
       server::RecordWriter writer;
       RETURN_IF_ERROR(is_base ? directory_.start_checkpoint(kShard, position, writer)
                               : directory_.start_delta(kShard, position, writer));
-      for (table::ShardSnapshot::Chunk chunk; !chunk.is_last;) {
-        chunk = snapshot.read_chunk();
+      for (table::ShardCursor::Chunk chunk; !chunk.is_last;) {
+        chunk = cursor.read_chunk();
         RETURN_IF_ERROR(directory_.write_chunk(kShard, chunk, writer, applied_index_ % 2 == 0));
       }
       durable_index_ = applied_index_;
@@ -73,7 +73,7 @@ class ShardProcess {
   }
 
   uint64_t compute_digest() const {
-    return table::ShardSnapshot::compute_digest(table::ShardSnapshot(rows_, 1 << 20).read_chunk());
+    return table::ShardCursor::compute_digest(table::ShardCursor(rows_, 1 << 20).read_chunk());
   }
 
  private:

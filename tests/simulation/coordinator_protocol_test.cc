@@ -74,7 +74,7 @@ class ScriptedPeer final : public net::TransportHandler {
     const pb::Message message = *protocol::decode_message(frame, role);
     if (message.request_id() != 0) reply_ = message;
     const pb::LogUpdate& update = message.log_update();
-    if (update.has_snapshot()) state = *protocol::JobState::restore(update.snapshot());
+    if (update.has_base_state()) state = *protocol::JobState::restore(update.base_state());
     for (const std::string& batch : update.batches()) EXPECT_TRUE(state.apply_batch(batch).ok());
     for (const auto& grant : message.worker_update().grants()) grants.push_back(grant);
   }
@@ -362,7 +362,7 @@ TEST_F(CoordinatorProtocolTest, ALateSubmitterLearnsTheOutcomeAndTheNextJobStart
   EXPECT_EQ(submitter.call(finish).job_reply().phase(), pb::PHASE_CANCELLED);
   simulator.run_for(60s);
   EXPECT_FALSE(exit_status);
-  EXPECT_EQ(read_store("spotps/").size(), 2);  // The snapshot and the tail.
+  EXPECT_EQ(read_store("spotps/").size(), 2);  // The base state and the tail.
   for (ScriptedPeer& peer : peers) {
     if (&peer != &submitter) peer.stop();
   }

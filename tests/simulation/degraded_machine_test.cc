@@ -305,7 +305,7 @@ class LargeCheckpointTest : public LoadedClusterTest {
   static ClusterShape make_large_shape() {
     ClusterShape shape = make_shape();
     shape.server_options.checkpoint_wal_bytes = 512 << 20;
-    shape.server_options.wal_segment_bytes = shape.server_options.snapshot_chunk_bytes = 1 << 20;
+    shape.server_options.wal_segment_bytes = shape.server_options.scan_chunk_bytes = 1 << 20;
     return shape;
   }
 

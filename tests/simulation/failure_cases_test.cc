@@ -77,7 +77,7 @@ TEST(FailureCaseTest, AStageAcknowledgementDoesNotOutliveItsDisk) {
                                     scenario.worker.name);
   scenario.restart_with_empty_disk(first);
   scenario.wait_until([&] { return scenario.cluster.is_redundancy_restored(); });
-  scenario.drop_snapshots();
+  scenario.drop_shard_copies();
   scenario.simulator.run_for(50ms);
   scenario.cluster.network.heal_all_links();
   EXPECT_EQ(scenario.wait_for_outcome(grant), PushOutcome::kSaved);
@@ -88,7 +88,7 @@ TEST(FailureCaseTest, OnlyARetiredReplicaHasTheData) {
   Scenario scenario(make_single_shard_shape(3));
   Host& retired = scenario.get_replica(0);
   Host& partner = scenario.get_replica(1);
-  scenario.drop_snapshots();
+  scenario.drop_shard_copies();
   scenario.pause_until_replaced(retired);
   scenario.simulator.run_for(500ms);
   scenario.restart_with_empty_disk(partner);
@@ -107,7 +107,7 @@ TEST(FailureCaseTest, AShardMovesAwayAndBackWithOneDiskLoss) {
       Host& spare = *std::ranges::find_if(scenario.cluster.servers, [&](const Host& server) {
         return &server != &origin && &server != &partner;
       });
-      scenario.drop_snapshots();
+      scenario.drop_shard_copies();
       const std::array<std::function<void()>, kStepCount> steps = {
           [&] { scenario.pause_until_replaced(origin); },
           [&] { origin.process->set_paused(false); }, [&] { scenario.pause_until_replaced(spare); },

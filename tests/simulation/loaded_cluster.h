@@ -129,7 +129,7 @@ class LoadedClusterTest : public testing::Test {
                        .staleness_bound = 3};
     shape.server_options.checkpoint_wal_bytes = 2 << 20;
     shape.server_options.wal_segment_bytes = 64 << 10;
-    shape.server_options.snapshot_chunk_bytes = 4096;
+    shape.server_options.scan_chunk_bytes = 4096;
     shape.server_options.table_segment_bytes = 16384;
     return shape;
   }

@@ -99,8 +99,8 @@ TEST_F(LogSizeTest, LogWithManyOpenUnitsIsTruncatedAndReadBack) {
                                           {[&](base::TimePoint) { is_caught_up = true; },
                                            [](const Status& error) { FAIL() << error.message(); }});
   ASSERT_TRUE(simulator.run_until([&] { return is_caught_up; }, 5s));
-  EXPECT_TRUE(standby_cache.get_state().make_snapshot().SerializeAsString() ==
-              cache.get_state().make_snapshot().SerializeAsString());
+  EXPECT_TRUE(standby_cache.get_state().encode_state().SerializeAsString() ==
+              cache.get_state().encode_state().SerializeAsString());
 }
 
 TEST_F(LogSizeTest, JobPausesBeforeItFillsTheQuotaAndIsCancelled) {

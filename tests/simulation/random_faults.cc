@@ -6,9 +6,9 @@ namespace spotps::simulation {
 namespace {
 
 constexpr base::Duration kReassignmentTimeout = 10s;
-constexpr std::array kTriggerTypes = {pb::Message::kStageRequest,  pb::Message::kStageReply,
-                                      pb::Message::kCommitRequest, pb::Message::kCommitReply,
-                                      pb::Message::kSnapshotReply, pb::Message::kServerHello};
+constexpr std::array kTriggerTypes = {pb::Message::kStageRequest,   pb::Message::kStageReply,
+                                      pb::Message::kCommitRequest,  pb::Message::kCommitReply,
+                                      pb::Message::kShardCopyReply, pb::Message::kServerHello};
 
 }  // namespace
 

@@ -19,7 +19,7 @@ void draw_thresholds(Simulator& simulator, ClusterShape& shape) {
   server.wal_segment_bytes = draw_power_of_two(13, 15);
   server.wal_backlog_bytes = draw_power_of_two(0, 10);
   server.staged_bytes_budget = draw_power_of_two(9, 20);
-  server.snapshot_chunk_bytes = draw_power_of_two(7, 12);
+  server.scan_chunk_bytes = draw_power_of_two(7, 12);
   server.table_segment_bytes = 1024;
   server.apply_quantum_bytes = draw_power_of_two(6, 14);
   server.compute_pool.thread_count = simulator.draw_integer(1, 4);

@@ -25,7 +25,7 @@ class RestartTest : public testing::Test {
  protected:
   explicit RestartTest(ClusterShape shape = make_shape()) : scenario(std::move(shape)) {
     cluster.on_packet = [this](const Packet& packet) {
-      copy_request_count += packet.message.has_snapshot_request() ? 1 : 0;
+      copy_request_count += packet.message.has_shard_copy_request() ? 1 : 0;
       if (!packet.message.has_commit_reply()) return;
       max_commit_gap = std::max(max_commit_gap, simulator.now() - commit_time);
       commit_time = simulator.now();
@@ -135,7 +135,7 @@ TEST_F(RestartTest, ShardsAreCopiedIfTheLogHasNoRoom) {
 }
 
 TEST_F(RestartTest, NobodyWaitsForAServerThatHadARevocationNotice) {
-  scenario.drop_snapshots();
+  scenario.drop_shard_copies();
   server.has_revocation_notice = true;
   simulator.run_for(150ms);
   cluster.crash_host(server, /*is_power_loss=*/false);

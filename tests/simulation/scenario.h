@@ -97,9 +97,9 @@ class Scenario {
   }
 
   // Stops both ways to catch up.
-  void drop_snapshots() {
+  void drop_shard_copies() {
     set_action(PacketAction::kDrop, [](const Packet& packet) {
-      return packet.message.has_snapshot_request() || packet.message.has_slice_request();
+      return packet.message.has_shard_copy_request() || packet.message.has_slice_request();
     });
   }
 

@@ -403,8 +403,8 @@ void SimulatedCluster::observe_packet(const Packet& packet) {
   }
   if (!packet.message.slice_reply().attempt_ids().empty()) ++slice_reply_count;
   const pb::LogUpdate& update = packet.message.log_update();
-  if (update.snapshot().log_index() > job_state_.get_log_index()) {
-    job_state_ = *protocol::JobState::restore(update.snapshot());
+  if (update.base_state().log_index() > job_state_.get_log_index()) {
+    job_state_ = *protocol::JobState::restore(update.base_state());
   }
   for (const std::string& batch : update.batches()) observe_batch(batch);
   if (on_packet) on_packet(packet);

@@ -195,18 +195,18 @@ std::optional<Model> SimulatedOperator::read_shard(const pb::JobReply& job, prot
                                                    protocol::ServerId server_id,
                                                    bool is_of_snapshot) {
   pb::Message message;
-  pb::SnapshotRequest& request = *message.mutable_snapshot_request();
+  pb::ShardCopyRequest& request = *message.mutable_shard_copy_request();
   request.set_shard(shard);
   request.set_min_applied_index(job.sealed_index());
-  if (is_of_snapshot) request.set_job_snapshot_hash(job.sealed_hash());
+  if (is_of_snapshot) request.set_snapshot_hash(job.sealed_hash());
   Model rows;
   while (true) {
     const auto reply = call_once(job.shard_map().servers(server_id).address(), message);
-    if (!reply || !reply->message.snapshot_reply().available()) return std::nullopt;
-    const pb::SnapshotReply& chunk = reply->message.snapshot_reply();
+    if (!reply || !reply->message.shard_copy_reply().available()) return std::nullopt;
+    const pb::ShardCopyReply& chunk = reply->message.shard_copy_reply();
     add_records(job.spec(), chunk.table(), reply->payload.view(), rows);
     if (chunk.is_last_chunk()) return rows;
-    request.set_snapshot_id(chunk.snapshot_id());
+    request.set_copy_id(chunk.copy_id());
     request.set_chunk_index(request.chunk_index() + 1);
   }
 }

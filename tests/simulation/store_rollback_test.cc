@@ -114,10 +114,10 @@ TEST_P(StoreRollbackTest, RunningWorkersAreRefusedAndTheirReplacementsFinish) {
   }
 }
 
-TEST_P(StoreRollbackTest, NoSnapshotOfARunningServerThatReachesOnlyItsPeersIsInstalled) {
+TEST_P(StoreRollbackTest, NoCopyOfARunningServerThatReachesOnlyItsPeersIsInstalled) {
   crash_hosts(cluster.workers);
   scenario.set_action(PacketAction::kDrop, [this](const Packet& packet) {
-    return packet.sender == cluster.servers[0].name && !packet.message.has_snapshot_reply() &&
+    return packet.sender == cluster.servers[0].name && !packet.message.has_shard_copy_reply() &&
            !packet.message.has_replica_query_reply();
   });
   cluster.replace_disk(cluster.servers[1], {});

@@ -114,7 +114,7 @@ TEST(LostShardsTest, StatusNamesOnlyTheServersThatTheJobNeeds) {
   Host& first = scenario.get_replica(0);
   Host& second = scenario.get_replica(1);
   // The first server is replaced before the second is lost, so live servers are holders too.
-  scenario.drop_snapshots();
+  scenario.drop_shard_copies();
   scenario.pause_until_replaced(first);
   cluster.crash_host(first, /*is_power_loss=*/true);
   scenario.simulator.run_for(1s);

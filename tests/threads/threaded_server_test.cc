@@ -132,7 +132,7 @@ class ThreadedServerTest : public DirectoryTest,
                                   .checkpoint_batch_count = 5,
                                   .wal_segment_bytes = 256 << 10,
                                   .wal_backlog_bytes = 1,
-                                  .snapshot_chunk_bytes = 1024,
+                                  .scan_chunk_bytes = 1024,
                                   .table_segment_bytes = 1024},
                     get_credentials("server"));
     wait_until([this] { return server_connection_ != 0; });
@@ -311,8 +311,8 @@ class ThreadedServerTest : public DirectoryTest,
       message.mutable_replica_query()->set_with_digests(true);
       for (int count = 0; count < 2; ++count) send_request(connection, message);
     } else if (commit_count_ % 16 == 8) {
-      // The connection closes with a pull and a snapshot in progress.
-      message.mutable_snapshot_request()->set_shard(commit_count_ % kShardCount);
+      // The connection closes with a pull and a shard copy in progress.
+      message.mutable_shard_copy_request()->set_shard(commit_count_ % kShardCount);
       send_request(connection, message);
       client_->close(connection);
       min_pulled_values_.erase(connection);

@@ -93,7 +93,7 @@ Status start_cluster(LaunchOptions launch, TrainState& state) {
   // A local job's etcd is nearly idle, and its threads' wake-ups take CPU time from the workers.
   launch.coordinator_environment.insert({{"GOMAXPROCS", "2"}, {"GOGC", "400"}});
   if (launch.uses_tls) {
-    // Credentials last for one run.
+    // Credentials last for one command.
     const std::string directory = get_credentials_directory(launch, "");
     RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory));
     RETURN_IF_ERROR(net::create_cluster_credentials(directory, net::kDefaultValidDayCount));
@@ -177,7 +177,7 @@ Result<std::optional<pb::JobSpec>> plan_restore(const submit::JobCommand& comman
 }
 
 Result<pb::JobSpec> plan_new_job(const submit::JobCommand& command) {
-  submit::RunOptions run = command.run;
+  submit::SubmitterOptions run = command.run;
   RETURN_IF_ERROR(submit::select_last_init_model(run));
   return submit::plan_command(
       {command.job, run, command.scratch_directory, command.is_job_in_output});
@@ -231,14 +231,14 @@ Status lock_directory(const std::string& directory, base::Duration timeout, base
   return {};
 }
 
-Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_options,
+Status open_job(const submit::JobOptions& job_options, submit::SubmitterOptions& submitter_options,
                 LaunchOptions& launch, TrainState& state) {
-  const std::string directory = get_state_directory(run_options.output_directory);
-  ASSIGN_OR_RETURN(state.is_published, submit::inspect_output(run_options));
-  ASSIGN_OR_RETURN(run_options.command_identity,
-                   submit::identify_command(job_options, run_options, launch.worker_command));
+  const std::string directory = get_state_directory(submitter_options.output_directory);
+  ASSIGN_OR_RETURN(state.is_published, submit::inspect_output(submitter_options));
+  ASSIGN_OR_RETURN(submitter_options.command_identity,
+                   submit::identify_command(job_options, submitter_options, launch.worker_command));
   if (state.is_published) {
-    ASSIGN_OR_RETURN(const uint64_t job_id, submit::confirm_published_model(run_options));
+    ASSIGN_OR_RETURN(const uint64_t job_id, submit::confirm_published_model(submitter_options));
     // That command may have crashed before it deleted the nodes' data. A work directory may instead
     // hold the job of another --output.
     ASSIGN_OR_RETURN(const bool has_state, submit::check_path_exists(directory + kLayoutFile));
@@ -255,15 +255,16 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
   // machines.
   RETURN_IF_ERROR(lock_directory(directory, rpc::kRecoveryTimeout, base::LockScope::kMachine,
                                  state.state_lock));
-  if (state.is_published) return remove_train_state(run_options.output_directory);
+  if (state.is_published) return remove_train_state(submitter_options.output_directory);
   // The nodes' files hold the model and the input.
   if (launch.uses_tls && ::chmod(directory.c_str(), 0700) != 0) {
     return make_errno_error("restrict access to", directory);
   }
   ASSIGN_OR_RETURN(state.is_resumable, submit::check_path_exists(directory + kLayoutFile));
-  run_options.scratch_directory = directory + kScratchDirectory;
-  const submit::JobCommand command{job_options, run_options, run_options.scratch_directory,
-                                   /*is_job_in_output=*/run_options.output_url.empty()};
+  submitter_options.scratch_directory = directory + kScratchDirectory;
+  const submit::JobCommand command{job_options, submitter_options,
+                                   submitter_options.scratch_directory,
+                                   /*is_job_in_output=*/submitter_options.output_url.empty()};
   ASSIGN_OR_RETURN(const auto restored_spec, plan_restore(command, state.is_resumable));
   return state.is_resumable && !restored_spec ? resume_job(command, launch, state)
                                               : create_job(command, restored_spec, launch, state);
@@ -272,15 +273,16 @@ Status open_job(const submit::JobOptions& job_options, submit::RunOptions& run_o
 }  // namespace
 
 Result<TrainState> open_train_state(const submit::JobOptions& job_options,
-                                    submit::RunOptions& run_options, LaunchOptions& launch) {
-  const std::string& output_directory = run_options.output_directory;
+                                    submit::SubmitterOptions& submitter_options,
+                                    LaunchOptions& launch) {
+  const std::string& output_directory = submitter_options.output_directory;
   const std::string state_directory = get_state_directory(output_directory);
   ASSIGN_OR_RETURN(const bool had_output_directory, submit::check_path_exists(output_directory));
   TrainState state;
   RETURN_IF_ERROR(lock_directory(output_directory, kOutputLockTimeout, base::LockScope::kFileSystem,
                                  state.output_lock));
   ASSIGN_OR_RETURN(const bool had_state_directory, submit::check_path_exists(state_directory));
-  const Status status = open_job(job_options, run_options, launch, state);
+  const Status status = open_job(job_options, submitter_options, launch, state);
   if (status.ok()) return state;
   // rmdir removes only an empty directory.
   if (!had_state_directory) ::rmdir(state_directory.c_str());

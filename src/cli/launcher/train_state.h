@@ -6,7 +6,7 @@
 #include "base/directory_lock.h"
 #include "cli/launcher/local_cluster.h"
 #include "submit/planning/plan_job.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::cli {
 
@@ -20,11 +20,12 @@ struct TrainState {
   bool is_published = false;  // The same command has already published the model.
 };
 
-// Locks run_options.output_directory, plans the job, records it or checks that it matches the
-// unfinished or published job there, and starts its cluster. Sets run_options.command_identity and
-// launch.layout. After an error the directory is as it was.
+// Locks submitter_options.output_directory, plans the job, records it or checks that it matches the
+// unfinished or published job there, and starts its cluster. Sets
+// submitter_options.command_identity and launch.layout. After an error the directory is as it was.
 Result<TrainState> open_train_state(const submit::JobOptions& job_options,
-                                    submit::RunOptions& run_options, LaunchOptions& launch);
+                                    submit::SubmitterOptions& submitter_options,
+                                    LaunchOptions& launch);
 
 // Deletes the nodes' data and the record of the job. The nodes may still be running.
 Status remove_node_data(const std::string& output_directory);

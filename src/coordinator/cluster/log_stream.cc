@@ -45,7 +45,7 @@ void LogStream::send_update() {
   message.set_job_id(cache_.get_state().get_spec().job_id());
   auto& update = *message.mutable_log_update();
   if (sent_index_ < cache_.get_base_index()) {
-    *update.mutable_snapshot() = cache_.get_base_state().make_snapshot();
+    *update.mutable_base_state() = cache_.get_base_state().encode_state();
     sent_index_ = cache_.get_base_index();
   }
   for (size_t size = 0; sent_index_ < cache_.get_tail_index() && size < kMaxUpdateBytes;) {

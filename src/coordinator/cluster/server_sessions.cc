@@ -137,7 +137,7 @@ void ServerSessions::tick() {
     return context_.get_time_since(session.contact_time) >= 2 * rpc::kNodeTimeout;
   });
   admit_waiting_servers();
-  rename_idle_namesakes();
+  rename_duplicate_idle_servers();
   pause_for_outdated_disks();
   resume_with_latest_disks();
   std::map<uint64_t, uint32_t> server_counts;  // By file system ID.
@@ -353,7 +353,7 @@ void ServerSessions::handle_duplicate_name(net::ConnectionId connection, Session
 }
 
 // The delay outlasts the session of a server's previous process.
-void ServerSessions::rename_idle_namesakes() {
+void ServerSessions::rename_duplicate_idle_servers() {
   if (has_unfinished_job(log_.get_durable_state())) return;
   std::map<std::string, std::string> addresses_by_name;
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
@@ -370,9 +370,9 @@ void ServerSessions::rename_idle_namesakes() {
 
 // Ends the session, which has no server_id.
 void ServerSessions::request_rename(net::ConnectionId connection,
-                                    const std::string& namesake_address) {
+                                    const std::string& duplicate_address) {
   const Status error = make_duplicate_name_error(
-      ErrorCode::kAborted, sessions_.at(connection).hello.name(), namesake_address);
+      ErrorCode::kAborted, sessions_.at(connection).hello.name(), duplicate_address);
   protocol::send_message(context_.transport, connection, protocol::make_refusal({}, error));
   context_.transport.close(connection);
   sessions_.erase(connection);

@@ -67,8 +67,8 @@ class ServerSessions {
   void handle_duplicate_name(net::ConnectionId connection, Session& session);
   void admit_waiting_servers();
   void admit_server(net::ConnectionId connection, Session& session);
-  void rename_idle_namesakes();
-  void request_rename(net::ConnectionId connection, const std::string& namesake_address);
+  void rename_duplicate_idle_servers();
+  void request_rename(net::ConnectionId connection, const std::string& duplicate_address);
   void start_stream(net::ConnectionId connection);
   std::optional<protocol::ServerId> register_server(const Session& session);
   base::Duration get_registration_delay(protocol::ServerId server_id) const;

@@ -66,7 +66,7 @@ bool StandbySessions::has_redirected_server(const std::set<uint64_t>& process_no
 }
 
 // A submitter that only waits for a slow reply repeats its request to this coordinator too.
-bool StandbySessions::is_submitter_cut_off() const {
+bool StandbySessions::is_submitter_partitioned() const {
   return context_.get_time_since(submitter_contact_time_) >= rpc::kReassignmentDeadline &&
          std::ranges::any_of(standbys_, [&](const auto& entry) {
            return entry.second.ping.term() == term_ && entry.second.ping.has_redirected_submitter();

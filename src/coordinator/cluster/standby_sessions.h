@@ -44,7 +44,7 @@ class StandbySessions {
 
   void record_submitter_contact() { submitter_contact_time_ = context_.get_running_time(); }
   // Returns whether a submitter keeps reaching a standby, and none reaches this coordinator.
-  bool is_submitter_cut_off() const;
+  bool is_submitter_partitioned() const;
 
  private:
   struct Standby {

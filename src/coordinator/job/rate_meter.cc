@@ -10,12 +10,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr base::Duration kMinWindow = 4s;
-constexpr base::Duration kMaxSustainedWindow = 120s;
-// With this many bursts in a window, their phase changes the rate by less than 2%.
-constexpr int kMinAttemptsPerWindow = 4;
+constexpr base::Duration kMinPeriod = 4s;
+constexpr base::Duration kMaxSustainedPeriod = 120s;
+// With this many bursts in a period, their phase changes the rate by less than 2%.
+constexpr int kMinAttemptsPerPeriod = 4;
 constexpr base::Duration kSampleInterval = 30ms;
-constexpr size_t kMaxSampleCount = kMaxSustainedWindow / kSampleInterval;
+constexpr size_t kMaxSampleCount = kMaxSustainedPeriod / kSampleInterval;
 
 }  // namespace
 
@@ -47,21 +47,21 @@ void RateMeter::add_sample(const protocol::JobState& state, base::Duration attem
 
 void RateMeter::fill_status(base::TimePoint now, pb::JobStatus& status) const {
   if (samples_.empty()) return;
-  const base::Duration window = std::max(kMinWindow, kMinAttemptsPerWindow * attempt_time_);
-  const Work recent = compute_rates(window, /*skipped_gap=*/{}, now);
+  const base::Duration period = std::max(kMinPeriod, kMinAttemptsPerPeriod * attempt_time_);
+  const Work recent = compute_rates(period, /*skipped_gap=*/{}, now);
   status.set_examples_per_second(recent.example_count);
   status.set_units_per_second(recent.unit_count);
   status.set_recent_loss(recent.example_count > 0 ? recent.loss_sum / recent.example_count : 0);
 
   // A fraction of the elapsed time excludes the ramp. An outage is not expected to recur, so the
   // longest gap counts only as long as the second longest.
-  const base::Duration sustained_window =
-      std::max(window, std::min((now - start_time_) / 2, kMaxSustainedWindow));
-  auto [longest_gap, second_gap] = find_longest_gaps(now - sustained_window);
+  const base::Duration sustained_period =
+      std::max(period, std::min((now - start_time_) / 2, kMaxSustainedPeriod));
+  auto [longest_gap, second_gap] = find_longest_gaps(now - sustained_period);
   const base::Duration usual_gap = std::max(second_gap.duration, attempt_time_);
   longest_gap.duration = std::max(longest_gap.duration - usual_gap, base::Duration::zero());
-  const bool is_stalled = now - samples_.back().time > std::max(window, 2 * usual_gap);
-  const Work sustained = is_stalled ? Work{} : compute_rates(sustained_window, longest_gap, now);
+  const bool is_stalled = now - samples_.back().time > std::max(period, 2 * usual_gap);
+  const Work sustained = is_stalled ? Work{} : compute_rates(sustained_period, longest_gap, now);
   status.set_sustained_examples_per_second(sustained.example_count);
   status.set_sustained_units_per_second(sustained.unit_count);
 }
@@ -77,21 +77,21 @@ std::pair<RateMeter::Gap, RateMeter::Gap> RateMeter::find_longest_gaps(base::Tim
   return {longest, second};
 }
 
-RateMeter::Work RateMeter::compute_rates(base::Duration window, Gap skipped_gap,
+RateMeter::Work RateMeter::compute_rates(base::Duration period, Gap skipped_gap,
                                          base::TimePoint now) const {
   const auto get_age_seconds = [&](base::TimePoint time) {
     return base::to_seconds(now - time) -
            (time < skipped_gap.end_time ? base::to_seconds(skipped_gap.duration) : 0);
   };
-  const double window_seconds = std::min(base::to_seconds(window), get_age_seconds(start_time_));
+  const double period_seconds = std::min(base::to_seconds(period), get_age_seconds(start_time_));
   Work rates;
   for (const Sample& sample : samples_) {
     const double age_seconds = get_age_seconds(sample.time);
-    if (age_seconds >= window_seconds) continue;
-    // A Hann window, whose integral is 1.
+    if (age_seconds >= period_seconds) continue;
+    // A Hann function, whose integral is 1.
     rates.add_work(
         sample.work,
-        (1 - std::cos(2 * std::numbers::pi * age_seconds / window_seconds)) / window_seconds);
+        (1 - std::cos(2 * std::numbers::pi * age_seconds / period_seconds)) / period_seconds);
   }
   return rates;
 }

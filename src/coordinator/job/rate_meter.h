@@ -9,8 +9,8 @@
 
 namespace spotps::coordinator {
 
-// Measures throughput and loss as weighted means over a window. Commits come in bursts, so their
-// weights fall smoothly to zero at both ends of the window: the result then does not depend on
+// Measures throughput and loss as weighted means over a period. Commits come in bursts, so their
+// weights fall smoothly to zero at both ends of the period: the result then does not depend on
 // whether a burst lies just inside or just outside. See journal/status-figures.md.
 class RateMeter {
  public:
@@ -44,8 +44,8 @@ class RateMeter {
   // Returns the two longest gaps that end after `time`, the longest first.
   std::pair<Gap, Gap> find_longest_gaps(base::TimePoint time) const;
 
-  // Returns the work per second in the window that ends at now, as if skipped_gap had no length.
-  Work compute_rates(base::Duration window, Gap skipped_gap, base::TimePoint now) const;
+  // Returns the work per second in the period that ends at now, as if skipped_gap had no length.
+  Work compute_rates(base::Duration period, Gap skipped_gap, base::TimePoint now) const;
 
   std::optional<Work> totals_;  // At the last add_sample.
   std::deque<Sample> samples_;

@@ -108,14 +108,14 @@ Result<LogFollower::Progress> LogFollower::apply_tail(pb::LogTail tail, std::str
 }
 
 Result<LogFollower::Progress> LogFollower::apply_base(std::vector<etcd::KeyValue>& entries) {
-  const auto snapshot = decode_snapshot(keys_, entries.empty() ? "" : entries.front().value);
-  if (!snapshot.ok()) return retry_damaged_read(snapshot.status());
-  if (snapshot->log_index() <= cache_.get_tail_index()) {
+  const auto encoded = decode_base_state(keys_, entries.empty() ? "" : entries.front().value);
+  if (!encoded.ok()) return retry_damaged_read(encoded.status());
+  if (encoded->log_index() <= cache_.get_tail_index()) {
     return make_error(ErrorCode::kDataLoss,
-                      "etcd has neither log batch {} nor a snapshot that includes it",
+                      "etcd has neither log batch {} nor a base state that includes it",
                       cache_.get_tail_index() + 1);
   }
-  ASSIGN_OR_RETURN(protocol::JobState base_state, protocol::JobState::restore(*snapshot));
+  ASSIGN_OR_RETURN(protocol::JobState base_state, protocol::JobState::restore(*encoded));
   cache_.set_base_state(std::move(base_state));
   return Progress::kMoreBatches;
 }

@@ -78,24 +78,24 @@ Status LogWriter::check_size(std::string_view subject, size_t byte_count) const 
                     subject, byte_count);
 }
 
-Status LogWriter::check_snapshot_size(const pb::LogRecord& record) const {
+Status LogWriter::check_base_state_size(const pb::LogRecord& record) const {
   protocol::JobState state = pending_state_;
   state.apply_record(record);
-  return check_size("the job's state", encode_snapshot(state).size());
+  return check_size("the job's state", encode_base_state(state).size());
 }
 
 Status LogWriter::create_job(const pb::JobSpec& spec) {
   SPOTPS_CHECK(!has_unfinished_job(get_durable_state()) && !has_unfinished_job(pending_state_));
   pb::LogRecord record;
   *record.mutable_job_created() = spec;
-  RETURN_IF_ERROR(check_snapshot_size(record));
+  RETURN_IF_ERROR(check_base_state_size(record));
   append_and_replace_log(std::move(record));
   return {};
 }
 
 void LogWriter::end_job(pb::LogRecord record) {
   SPOTPS_CHECK(is_job_open());
-  if (!check_snapshot_size(record).ok()) return append(std::move(record));
+  if (!check_base_state_size(record).ok()) return append(std::move(record));
   append_and_replace_log(std::move(record));
   call_when_durable([this] { context_.store.compact(); });
 }
@@ -237,7 +237,7 @@ void LogWriter::build_transaction(Write& write) {
   const pb::LogTail& previous_tail =
       provisional_write_ ? provisional_write_->tail : cache_.get_tail();
   if (write.replaces_log) {
-    transaction.puts.push_back({keys_.get_base_key(), encode_snapshot(*write.base_state)});
+    transaction.puts.push_back({keys_.get_base_key(), encode_base_state(*write.base_state)});
     transaction.deletions.push_back(keys_.get_history_range(0));
   } else {
     write.tail.set_history_bytes(estimate_history_bytes(previous_tail, cache_.get_base_state()));
@@ -268,16 +268,16 @@ void LogWriter::plan_truncation(Write& write) {
       find_batch_by_unit_count(cache_, base_unit_count + options.history_page_unit_count);
   const protocol::LogIndex index = std::min(limit, std::max(page_end_index, retry_index_));
   protocol::JobState base_state = cache_.compute_state(index);
-  std::string snapshot = encode_snapshot(base_state);
+  std::string encoded_state = encode_base_state(base_state);
   std::string page = encode_history_page(list_cached_units(cache_, base_unit_count, index));
-  if (snapshot.size() + page.size() + write.batch.size() > context_.max_transaction_bytes) {
-    spdlog::warn("the log is not truncated at batch {}: its snapshot has {} bytes", index,
-                 snapshot.size());
+  if (encoded_state.size() + page.size() + write.batch.size() > context_.max_transaction_bytes) {
+    spdlog::warn("the log is not truncated at batch {}: its base state has {} bytes", index,
+                 encoded_state.size());
     truncation_limit_ = 0;
-    retry_index_ = 2 * index - cache_.get_base_index();  // A later snapshot may be smaller.
+    retry_index_ = 2 * index - cache_.get_base_index();  // A later base state may be smaller.
     return;
   }
-  write.transaction.puts.push_back({keys_.get_base_key(), std::move(snapshot)});
+  write.transaction.puts.push_back({keys_.get_base_key(), std::move(encoded_state)});
   if (!page.empty()) {
     write.tail.set_history_bytes(write.tail.history_bytes() + page.size());
     write.transaction.puts.push_back(

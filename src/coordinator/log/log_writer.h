@@ -47,8 +47,8 @@ class LogWriter {
   // Fails if etcd is known to refuse a value of byte_count bytes. subject starts the message.
   Status check_size(std::string_view subject, size_t byte_count) const;
 
-  // Both replace the log and the history with a snapshot, in the transaction of their record. If
-  // that snapshot is too large, create_job fails, and end_job leaves this to the next job.
+  // Both replace the log and the history with a base state, in the transaction of their record. If
+  // that base state is too large, create_job fails, and end_job leaves this to the next job.
   Status create_job(const pb::JobSpec& spec);
   void end_job(pb::LogRecord record);
 
@@ -63,7 +63,7 @@ class LogWriter {
   // call has applied, which proves that this coordinator still led at the time of the call.
   void call_when_durable(base::Task task);
 
-  // Allows batches up to index to be replaced by a snapshot.
+  // Allows batches up to index to be replaced by a base state.
   void allow_truncation(protocol::LogIndex index) { truncation_limit_ = index; }
 
   // Returns an error while one transaction has had no known result for at least timeout.
@@ -79,7 +79,7 @@ class LogWriter {
   struct Write {
     std::string batch;  // Empty for a write that only proves leadership.
     std::vector<base::Task> tasks;
-    std::optional<protocol::JobState> base_state;  // Replaces the stored snapshot.
+    std::optional<protocol::JobState> base_state;  // Replaces the stored base state.
     bool replaces_log = false;
     pb::LogTail tail;
     etcd::Transaction transaction;
@@ -88,7 +88,7 @@ class LogWriter {
   base::Duration measure_paused_time() const;
   void start_term();
   void pause_job_if_store_is_full();
-  Status check_snapshot_size(const pb::LogRecord& record) const;
+  Status check_base_state_size(const pb::LogRecord& record) const;
   void append_and_replace_log(pb::LogRecord record);
   void close_write();
   void schedule_write();
@@ -125,7 +125,7 @@ class LogWriter {
   base::Duration confirmed_paused_time_{};
   Status last_error_;
   protocol::LogIndex truncation_limit_ = 0;
-  protocol::LogIndex retry_index_ = 0;  // The next to try after a snapshot was too large.
+  protocol::LogIndex retry_index_ = 0;  // The next to try after a base state was too large.
   CallbackGuard guard_;
 };
 

@@ -14,7 +14,7 @@ namespace spotps::coordinator {
 constexpr uint32_t kStoreFormatVersion = 4;
 
 // The layout of the store, in key order:
-//   base        the JobSnapshot at the truncation point
+//   base        the EncodedJobState at the truncation point
 //   history/N   the HistoryPage that ends with the job's Nth committed unit
 //   log/N       the LogBatch of index N
 //   tail        the LogTail

@@ -27,7 +27,7 @@ Status make_damage_error(const std::string& key) {
   return make_error(ErrorCode::kDataLoss, "the value of etcd key {} is damaged", key);
 }
 
-Status verify_history(const StoreKeys& keys, EntrySpan entries, const pb::JobSnapshot& base) {
+Status verify_history(const StoreKeys& keys, EntrySpan entries, const pb::EncodedJobState& base) {
   if (!protocol::is_unfinished(base.phase())) return {};
   uint64_t unit_count = protocol::count_restored_units(base.spec());
   for (const etcd::KeyValue& page : find_range(entries, keys.get_history_range(0))) {
@@ -60,34 +60,34 @@ Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value) {
                     keys.get_tail_key(), tail.format_version(), kStoreFormatVersion);
 }
 
-std::string encode_snapshot(const protocol::JobState& state) {
-  pb::JobSnapshot snapshot = state.make_snapshot();
+std::string encode_base_state(const protocol::JobState& state) {
+  pb::EncodedJobState encoded = state.encode_state();
   // Nothing reads the open clocks of an ended job, whose last transaction must always fit.
-  if (protocol::is_unfinished(snapshot.phase())) {
-    const protocol::UnitNumbering numbering(snapshot.spec());
-    const protocol::UnitIndex origin = numbering.get_clock_begin(snapshot.min_clock());
+  if (protocol::is_unfinished(encoded.phase())) {
+    const protocol::UnitNumbering numbering(encoded.spec());
+    const protocol::UnitIndex origin = numbering.get_clock_begin(encoded.min_clock());
     protocol::IntervalSet offsets;
-    for (const auto& open_clock : snapshot.open_clocks()) {
+    for (const auto& open_clock : encoded.open_clocks()) {
       for (const uint32_t partition : open_clock.partitions()) {
         const uint64_t offset = numbering.get_index({open_clock.clock(), partition}) - origin;
         offsets.insert(offset, offset + 1);
       }
     }
-    for (const uint64_t length : offsets.encode()) snapshot.add_open_unit_runs(length);
+    for (const uint64_t length : offsets.encode()) encoded.add_open_unit_intervals(length);
   }
-  snapshot.clear_open_clocks();
-  return etcd::serialize_with_checksum(snapshot);
+  encoded.clear_open_clocks();
+  return etcd::serialize_with_checksum(encoded);
 }
 
-Result<pb::JobSnapshot> decode_snapshot(const StoreKeys& keys, std::string_view value) {
-  pb::JobSnapshot snapshot;
-  if (!etcd::parse_with_checksum(value, snapshot)) return make_damage_error(keys.get_base_key());
-  const protocol::UnitNumbering numbering(snapshot.spec());
-  protocol::UnitIndex unit_index = numbering.get_clock_begin(snapshot.min_clock());
-  auto& clocks = *snapshot.mutable_open_clocks();
-  for (int index = 0; index + 1 < snapshot.open_unit_runs_size(); index += 2) {
-    unit_index += static_cast<int64_t>(snapshot.open_unit_runs(index));
-    for (uint64_t offset = 0; offset < snapshot.open_unit_runs(index + 1); ++offset) {
+Result<pb::EncodedJobState> decode_base_state(const StoreKeys& keys, std::string_view value) {
+  pb::EncodedJobState encoded;
+  if (!etcd::parse_with_checksum(value, encoded)) return make_damage_error(keys.get_base_key());
+  const protocol::UnitNumbering numbering(encoded.spec());
+  protocol::UnitIndex unit_index = numbering.get_clock_begin(encoded.min_clock());
+  auto& clocks = *encoded.mutable_open_clocks();
+  for (int index = 0; index + 1 < encoded.open_unit_intervals_size(); index += 2) {
+    unit_index += static_cast<int64_t>(encoded.open_unit_intervals(index));
+    for (uint64_t offset = 0; offset < encoded.open_unit_intervals(index + 1); ++offset) {
       const protocol::UnitId unit = numbering.get_unit(unit_index++);
       if (clocks.empty() || clocks.rbegin()->clock() != unit.clock) {
         clocks.Add()->set_clock(unit.clock);
@@ -95,8 +95,8 @@ Result<pb::JobSnapshot> decode_snapshot(const StoreKeys& keys, std::string_view 
       clocks.rbegin()->add_partitions(unit.partition);
     }
   }
-  snapshot.clear_open_unit_runs();
-  return snapshot;
+  encoded.clear_open_unit_intervals();
+  return encoded;
 }
 
 Status verify_hash_chain(const StoreKeys& keys, EntrySpan batches, protocol::LogIndex first_index,
@@ -121,10 +121,10 @@ Result<uint64_t> verify_stored_log(const StoreKeys& keys,
   if (const std::string_view value = find_value(entries, keys.get_tail_key()); !value.empty()) {
     ASSIGN_OR_RETURN(tail, decode_tail(keys, value));
   }
-  ASSIGN_OR_RETURN(const pb::JobSnapshot base,
-                   decode_snapshot(keys, find_value(entries, keys.get_base_key())));
+  ASSIGN_OR_RETURN(const pb::EncodedJobState base,
+                   decode_base_state(keys, find_value(entries, keys.get_base_key())));
   if (base.log_index() != tail.base_index()) {
-    return make_error(ErrorCode::kDataLoss, "the snapshot in etcd is at batch {}; expected {}",
+    return make_error(ErrorCode::kDataLoss, "the base state in etcd is at batch {}; expected {}",
                       base.log_index(), tail.base_index());
   }
   RETURN_IF_ERROR(verify_history(keys, entries, base));
@@ -136,8 +136,8 @@ Result<uint64_t> verify_stored_log(const StoreKeys& keys,
 }
 
 Result<bool> has_cluster_id(const StoreKeys& keys, const std::vector<etcd::KeyValue>& entries) {
-  ASSIGN_OR_RETURN(const pb::JobSnapshot base,
-                   decode_snapshot(keys, find_value(entries, keys.get_base_key())));
+  ASSIGN_OR_RETURN(const pb::EncodedJobState base,
+                   decode_base_state(keys, find_value(entries, keys.get_base_key())));
   protocol::JobState state;
   if (base.log_index() != 0) {
     ASSIGN_OR_RETURN(state, protocol::JobState::restore(base));

@@ -11,10 +11,10 @@
 
 namespace spotps::coordinator {
 
-std::string encode_snapshot(const protocol::JobState& state);
+std::string encode_base_state(const protocol::JobState& state);
 
 Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value);
-Result<pb::JobSnapshot> decode_snapshot(const StoreKeys& keys, std::string_view value);
+Result<pb::EncodedJobState> decode_base_state(const StoreKeys& keys, std::string_view value);
 
 // Checks that batches, which are not empty, are consecutive from first_index, and that each has the
 // hash that its successor names. The last one is checked against tail, unless that is null.

@@ -140,7 +140,7 @@ void AttemptTracker::abort_attempt(WorkerState& worker, protocol::AttemptId atte
         counters_.get_counters().repeated_attempt_count() + 1);
   }
   RunState& run = leases_.get_runs().at(attempt.units.begin);
-  run.retry.needs_proven_worker |=
+  run.retry.requires_worker_with_commit |=
       attempt.is_retry && interrupted_at && worker.committed_unit_count == 0;
   if (run.attempt_ids.size() == 1) {
     run.retry.merge(

@@ -336,7 +336,7 @@ void FailurePolicy::fill_status(const std::map<WorkerId, WorkerState>& workers, 
 
 void FailurePolicy::record_fault(UnitHistory& history, base::TimePoint now) {
   // A backoff is never extended, so that other units cannot delay this one indefinitely.
-  if (++history.fault_count >= kConfirmationCount && !are_suspects_held(now)) {
+  if (++history.fault_count >= kConfirmationCount && !are_suspects_quarantined(now)) {
     suspects_held_until_ = now + compute_backoff(history.fault_count);
   }
 }

@@ -71,7 +71,7 @@ class FailurePolicy {
   bool has_suspect(protocol::UnitRange units) const;
   // Returns whether grants of suspects must wait. They share one backoff, which shows whether
   // workers also depart while no suspect runs.
-  bool are_suspects_held(base::TimePoint now) const { return now < suspects_held_until_; }
+  bool are_suspects_quarantined(base::TimePoint now) const { return now < suspects_held_until_; }
 
   // Continues the outage timeout and the counts of a unit from the previous coordinator.
   void restore_unit(const pb::SchedulerCheckpoint::FailingUnit& unit, base::TimePoint now);

@@ -44,7 +44,7 @@ std::optional<Constraint> Granter::find_constraint(UnitRange units) const {
   if (protocol::get_required_min_clock(
           progress_.get_numbering().get_unit(units.begin).clock, progress_.get_staleness_bound(),
           progress_.get_training_clock_count()) > progress_.get_min_clock()) {
-    return Constraint::kWindow;
+    return Constraint::kClockWindow;
   }
   const UnitIndex training_end = progress_.get_training_end_index();
   if (UnitRange{0, training_end}.contains(units) &&
@@ -180,8 +180,8 @@ Constraint Granter::grant_unassigned_units() {
       }
     }
     const bool may_differ_by_worker =
-        !units || constraint == Constraint::kWindow ||
-        units->begin >= progress_.get_window_end(progress_.get_oldest_index());
+        !units || constraint == Constraint::kClockWindow ||
+        units->begin >= progress_.get_clock_window_end(progress_.get_oldest_index());
     if (!may_differ_by_worker || !choice_.has_skipped_units(protocol::kAllUnits.begin, units)) {
       return *constraint;
     }

@@ -14,7 +14,7 @@
 
 namespace spotps::coordinator {
 
-// Grants runs and their backups, as far as the window and the limits allow.
+// Grants runs and their backups, as far as the clock window and the limits allow.
 class Granter {
  public:
   Granter(SchedulerContext& context, const JobProgress& progress, WorkerFleet& fleet,

@@ -91,10 +91,10 @@ void HangDetector::check_for_hung_attempts() {
       const bool is_behind_aborted =
           attempt.phase == pb::ATTEMPT_QUEUED && !worker.aborted_computations.empty();
       // It shows nothing about the unit. is_waiting_for_outage decides whether to wait for it.
-      const bool is_cut_off =
+      const bool is_partitioned =
           (!has_outage || is_isolated) && attempt.is_blocked() &&
           context_.now - attempt.blocked_since > context_.options.outage_timeout;
-      if (attempt.is_start_overdue || is_behind_aborted || is_cut_off) continue;
+      if (attempt.is_start_overdue || is_behind_aborted || is_partitioned) continue;
       const bool is_computing = attempt.phase == pb::ATTEMPT_COMPUTING;
       tasks_by_index[attempt.units.begin].push_back(
           {.units = attempt.units,

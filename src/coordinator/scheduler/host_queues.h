@@ -10,8 +10,8 @@
 namespace spotps::coordinator {
 
 // The fetches in progress on each host of the input. Without a bound for each host, they accumulate
-// on the slowest one, where later splits take the bandwidth of those that the window waits for.
-// A split without a host is ignored.
+// on the slowest one, where later splits take the bandwidth of those that the clock window waits
+// for. A split without a host is ignored.
 class HostQueues {
  public:
   explicit HostQueues(const pb::SchedulingSpec& spec);

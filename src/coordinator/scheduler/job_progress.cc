@@ -19,8 +19,8 @@ protocol::RangeSet list_uncommitted_units(const protocol::JobState& state) {
   units.insert({begin, 0});
   units.insert({std::max(begin, numbering.get_clock_begin(protocol::get_first_clock(spec))),
                 numbering.get_clock_begin(spec.clock_count())});
-  const pb::JobSnapshot snapshot = state.make_snapshot();
-  for (const auto& open_clock : snapshot.open_clocks()) {
+  const pb::EncodedJobState encoded = state.encode_state();
+  for (const auto& open_clock : encoded.open_clocks()) {
     for (const uint32_t partition : open_clock.partitions()) {
       const protocol::UnitIndex index = numbering.get_index({open_clock.clock(), partition});
       units.erase({index, index + 1});
@@ -70,7 +70,7 @@ UnitIndex JobProgress::get_oldest_index() const {
                                     : uncommitted_units_.begin()->second.units.begin;
 }
 
-UnitIndex JobProgress::get_window_end(UnitIndex oldest_index) const {
+UnitIndex JobProgress::get_clock_window_end(UnitIndex oldest_index) const {
   if (oldest_index < 0) return 0;
   const protocol::Clock clock = numbering_.get_unit(oldest_index).clock;
   const bool is_training = clock < training_clock_count_;
@@ -109,10 +109,10 @@ uint64_t JobProgress::get_peak_in_flight_limit() const {
   const UnitIndex peak_index = std::min(
       static_cast<UnitIndex>(peak_fraction * static_cast<double>(training_end)), training_end - 1);
   const UnitIndex end = committed_count < training_end ? training_end : get_end_index();
-  const auto window_size =
+  const auto clock_window_size =
       static_cast<UnitIndex>((staleness_bound_ + uint64_t{1}) * get_clock_units(0).size());
   return std::min<uint64_t>(get_in_flight_limit(std::max(committed_count, peak_index)),
-                            std::clamp<UnitIndex>(end - committed_count, 0, window_size));
+                            std::clamp<UnitIndex>(end - committed_count, 0, clock_window_size));
 }
 
 UnitRange JobProgress::get_clock_units(protocol::Clock clock) const {

@@ -26,7 +26,7 @@ class JobProgress {
   UnitIndex get_oldest_index() const;
 
   // Returns the first unit that cannot start before that of oldest_index is committed.
-  UnitIndex get_window_end(UnitIndex oldest_index) const;
+  UnitIndex get_clock_window_end(UnitIndex oldest_index) const;
 
   // Returns the limit once the units before index are committed.
   uint64_t get_in_flight_limit(UnitIndex index) const;

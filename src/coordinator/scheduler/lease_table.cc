@@ -29,7 +29,7 @@ LeaseTable::LeaseTable(SchedulerContext& context, const JobProgress& progress, W
     const UnitIndex begin = entry.units.begin;
     const std::optional<UnitIndex> split_end = progress_.find_split_end(begin);
     if (begin <= 0 || !split_end || progress_.find_split_end(begin - 1) != split_end) continue;
-    if (begin < progress_.get_window_end(progress_.get_oldest_index())) {
+    if (begin < progress_.get_clock_window_end(progress_.get_oldest_index())) {
       open_units_.move_units(entry.units, kNoWorker, kNoWorker, {.aborted_end = begin + 1});
     }
   }

@@ -10,7 +10,7 @@ void RetryState::merge(const RetryState& other) {
   for (const WorkerId worker_id : other.avoided_worker_ids) {
     if (!avoids_worker(worker_id)) avoided_worker_ids.push_back(worker_id);
   }
-  needs_proven_worker |= other.needs_proven_worker;
+  requires_worker_with_commit |= other.requires_worker_with_commit;
   is_retried_singly |= other.is_retried_singly;
   move_count = std::max(move_count, other.move_count);
   run_length = std::max(run_length, other.run_length);

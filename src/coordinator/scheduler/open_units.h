@@ -20,7 +20,7 @@ struct RetryState {
   // The units have failed on these workers, or were moved from them.
   std::vector<WorkerId> avoided_worker_ids;
   // A worker that had committed nothing has lost a retry, so the next goes to one that has.
-  bool needs_proven_worker = false;
+  bool requires_worker_with_commit = false;
   // A run has failed or is suspect, so its units are retried one by one to find the cause.
   bool is_retried_singly = false;
   // Each move doubles the timeouts, so that units which are slow everywhere move seldom.

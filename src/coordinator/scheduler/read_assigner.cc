@@ -7,7 +7,7 @@ namespace {
 
 // Reading ahead stops while this many workers have a ready run that a limit keeps from starting.
 constexpr size_t kMaxWaitingWorkerCount = 64;
-// This many assignments may be held, however narrow the window is.
+// This many assignments may be held, however narrow the clock window is.
 constexpr size_t kMinAssignmentLimit = 256;
 constexpr size_t kMaxSkippedSplitCount = 256;  // Bounds an event's cost.
 // A reader that takes this many times the usual time is slow; beyond the second, it gets no split.
@@ -61,7 +61,7 @@ void ReadAssigner::assign_backup(WorkerState& worker, UnitRange run) {
 void ReadAssigner::unassign_units(WorkerState& worker, UnitRange units, RetryState cause) {
   cause.is_retry = true;
   for (const UnitRange part : leases_.get_open_units().get_ranges(worker.id).list_overlaps(units)) {
-    cause.needs_proven_worker =
+    cause.requires_worker_with_commit =
         cause.interrupted_at && worker.committed_unit_count == 0 &&
         leases_.get_open_units().get_ranges(worker.id).find(part.begin)->value.is_retry;
     cause.has_interrupted_read = worker.find_read(part) != nullptr;
@@ -121,9 +121,9 @@ bool ReadAssigner::may_read_ahead(UnitIndex index, Constraint grant_constraint) 
     return false;
   }
   const UnitIndex oldest_index = std::max<UnitIndex>(progress_.get_oldest_index(), 0);
-  const int64_t window_size = progress_.get_window_end(oldest_index) - oldest_index;
+  const int64_t clock_window_size = progress_.get_clock_window_end(oldest_index) - oldest_index;
   return reads_.get_read_limit().allows_request(reads_.get_fetch_count(), context_.now) &&
-         (index < oldest_index + 2 * window_size ||
+         (index < oldest_index + 2 * clock_window_size ||
           leases_.get_open_units().get_assignees().size() < kMinAssignmentLimit);
 }
 
@@ -166,10 +166,11 @@ bool ReadAssigner::follows_read(UnitIndex index) const {
 }
 
 // Returns the unassigned units, from units on, whose first part to read next. A part is cheapest
-// with the seek hint of the previous one, so the splits in a quarter of the window alternate.
+// with the seek hint of the previous one, so the splits in a quarter of the clock window alternate.
 UnitRange ReadAssigner::choose_part(UnitRange units) const {
   const UnitIndex end =
-      units.begin + (progress_.get_window_end(progress_.get_oldest_index()) - units.begin) / 4;
+      units.begin +
+      (progress_.get_clock_window_end(progress_.get_oldest_index()) - units.begin) / 4;
   for (UnitIndex index = units.begin; index < end;
        index = progress_.find_split_end(index).value_or(end)) {
     const auto* entry = leases_.get_open_units().get_ranges(kNoWorker).find_next(index);
@@ -235,8 +236,9 @@ std::optional<UnitRange> ReadAssigner::choose_split(const WorkerState& worker,
     const double delay = (time_ratio * split.size() - mean_length) * reads_.get_read_count() -
                          (split.begin - units.begin);
     if (is_slow && delay <= 0) {
-      // The window must allow for as much delay again.
-      if (split.begin - units.begin > progress_.get_window_end(split.begin) - split.begin) break;
+      // The clock window must allow for as much delay again.
+      if (split.begin - units.begin > progress_.get_clock_window_end(split.begin) - split.begin)
+        break;
       return split;
     }
     if (!is_slow && (!latest_split || delay > max_delay)) {

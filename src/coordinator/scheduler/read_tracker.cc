@@ -10,7 +10,7 @@ constexpr double kMinFetchCount = 96;
 constexpr double kMaxFetchLatencyRatio = 1.3;
 // The share of reads that may be repeated only because they are slow, and the most at once.
 constexpr double kMoveFraction = 0.05;
-constexpr double kMaxMoveCredit = 32;
+constexpr double kMaxReassignmentTokenCount = 32;
 
 bool is_sample(const WorkerState& worker, const ReadState& read) {
   return read.is_timed && !worker.failures && !worker.is_draining;
@@ -23,8 +23,9 @@ ReadTracker::ReadTracker(SchedulerContext& context, const JobProgress& progress)
       progress_(progress),
       read_limit_(kMinFetchCount, kMaxFetchLatencyRatio, kToleratedLatency),
       host_queues_(progress_.get_spec()),
-      move_credit_(std::min(kMoveFraction * progress_.get_spec().split_unit_counts_size(),
-                            kMaxMoveCredit)) {}
+      reassignment_token_count_(
+          std::min(kMoveFraction * progress_.get_spec().split_unit_counts_size(),
+                   kMaxReassignmentTokenCount)) {}
 
 void ReadTracker::add_read(WorkerState& worker, const ReadState& read) {
   worker.reads.push_back(read);
@@ -67,7 +68,8 @@ void ReadTracker::update_reads(WorkerState& worker, const pb::HeldUnits& input) 
     if (is_sample(worker, read)) {
       context_.timing.record_read(worker, read, context_.now);
       context_.utilization.add_read_units(read.units.size());
-      move_credit_ = std::min(move_credit_ + kMoveFraction, kMaxMoveCredit);
+      reassignment_token_count_ =
+          std::min(reassignment_token_count_ + kMoveFraction, kMaxReassignmentTokenCount);
     }
     --read_count_;
     return true;
@@ -104,8 +106,8 @@ bool ReadTracker::allows_repeated_read(const WorkerState& worker, UnitRange unit
   if ((loads_store && !is_worker_slow) ||
       host_queues_.is_slow(progress_.get_split_index(units.begin), read_limit_, context_.now))
     return false;
-  if (prediction.is_uncertain || move_credit_ < 1) return false;
-  --move_credit_;
+  if (prediction.is_uncertain || reassignment_token_count_ < 1) return false;
+  --reassignment_token_count_;
   return true;
 }
 

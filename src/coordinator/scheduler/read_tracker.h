@@ -19,7 +19,7 @@ class ReadTracker {
 
   // A repeated read adds to the load of the store, or of the part of it that causes the delay. So
   // the late fetches of one worker are repeated first, as a probe, and the others once that has
-  // won. Before its deadline, a read moves only on credit, and only if its decoding is slow.
+  // won. Before its deadline, a read moves only for a token, and only if its decoding is slow.
   bool allows_repeated_read(const WorkerState& worker, UnitRange units,
                             const Prediction& prediction);
 
@@ -44,7 +44,7 @@ class ReadTracker {
   size_t fetch_count_ = 0;  // The reads that still load the store.
   ConcurrencyLimit read_limit_;
   HostQueues host_queues_;
-  double move_credit_;
+  double reassignment_token_count_;
   StoreProbe store_probe_;  // The last one.
   // The store was responsive at this time: a probe that started then has won.
   base::TimePoint store_verified_at_ = base::TimePoint::min();

@@ -17,7 +17,7 @@ constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 // The least compute time for which part of a split is worth a read of its own.
 constexpr base::Duration kMinPartTime = std::chrono::seconds(2);
 constexpr int kMinComputeToReadRatio = 3;
-// The window holds this many parts for each worker, so that a slow one does not block it.
+// The clock window holds this many parts for each worker, so that a slow one does not block it.
 constexpr double kPartsPerWorker = 3;
 
 double count_units_within(base::Duration time, base::Duration unit_time) {
@@ -44,15 +44,15 @@ int64_t RunLengths::choose_run_length(const WorkerState& worker, UnitIndex index
   if (worker.max_run_length == 1 || index < 0 ||
       (is_untried && !progress_.get_spec().prepares_runs()))
     return 1;
-  // An assigned run starts later, when the window has moved on.
-  const int64_t window_size = progress_.get_window_end(progress_.get_spec().prepares_runs()
-                                                           ? index
-                                                           : progress_.get_oldest_index()) -
-                              index;
+  // An assigned run starts later, when the clock window has moved on.
+  const int64_t clock_window_size =
+      progress_.get_clock_window_end(
+          progress_.get_spec().prepares_runs() ? index : progress_.get_oldest_index()) -
+      index;
   const double open_count = std::min(static_cast<double>(progress_.get_spec().prepares_runs()
                                                              ? progress_.get_in_flight_limit(index)
                                                              : progress_.get_in_flight_limit()),
-                                     static_cast<double>(window_size));
+                                     static_cast<double>(clock_window_size));
   // Besides those that compute, one attempt of each worker is pushing.
   const double share =
       std::min(context_.timing.get_relative_speed(worker) /
@@ -83,7 +83,7 @@ int64_t RunLengths::choose_part_length(const WorkerState& worker, UnitIndex inde
   const double share = speed / (kPartsPerWorker * fleet_.get_trainer_count());
   const double read_length = base::to_seconds(context_.timing.get_read_time()) / unit_seconds;
   const double length = std::max(
-      {share * static_cast<double>(progress_.get_window_end(index) - index),
+      {share * static_cast<double>(progress_.get_clock_window_end(index) - index),
        base::to_seconds(kMinPartTime) / unit_seconds, kMinComputeToReadRatio * read_length});
   const double max_length = share * (progress_.get_staleness_bound() + 1.0) *
                             static_cast<double>(progress_.get_numbering().get_clock_begin(1));

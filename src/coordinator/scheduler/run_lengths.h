@@ -25,9 +25,9 @@ class RunLengths {
   // Returns the first run of the unassigned units.
   UnitRange choose_run(const WorkerState& worker, UnitRange units) const;
 
-  // Returns the least length of an assignment that cuts a split: the worker's share of the window,
-  // unless it would compute that in less time than a read takes. Toward the job's end, parts shrink
-  // for as long as they are worth a read.
+  // Returns the least length of an assignment that cuts a split: the worker's share of the clock
+  // window, unless it would compute that in less time than a read takes. Toward the job's end,
+  // parts shrink for as long as they are worth a read.
   int64_t choose_part_length(const WorkerState& worker, UnitIndex index) const;
 
   // Returns whether the worker takes longer to compute a listed split than to read it.

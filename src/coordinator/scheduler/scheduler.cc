@@ -132,11 +132,11 @@ void Scheduler::revoke_newer_pushes(base::TimePoint now) {
 SchedulerEffects Scheduler::take_effects(base::TimePoint now) {
   advance_time(now);
   const std::optional<JobPause>& pause = context_.failure_policy.get_pause();
-  // A read can fail far beyond the window. The job then goes on for as long as units commit.
+  // A read can fail far beyond the clock window. The job then goes on for as long as units commit.
   const bool is_pause_early =
       pause && context_.now - context_.servers_verified_at < rpc::kReassignmentDeadline &&
       progress_.get_numbering().get_index(pause->unit) >=
-          progress_.get_window_end(progress_.get_oldest_index());
+          progress_.get_clock_window_end(progress_.get_oldest_index());
   if (pause && !is_pause_early && !std::exchange(context_.has_failed, true))
     context_.effects.job_pause = pause;
   if (!context_.has_failed) {
@@ -195,7 +195,7 @@ void Scheduler::tick(base::TimePoint now) {
   });
   context_.backup_budget.update_probe_interval(context_.timing.get_typical_server_wait(),
                                                computing_backup_count);
-  choice_.release_held_suspects();
+  choice_.release_quarantined_units();
   fleet_.update_preferred_workers();
   failover_.retry_lost_assignments();
   assigner_.update_overdue_units();

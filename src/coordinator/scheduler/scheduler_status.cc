@@ -97,7 +97,7 @@ std::string SchedulerStatus::describe_wait() const {
       kMinReportedStall)
     return "";
   const bool is_granting = leases_.get_open_units().get_assignees().overlaps(
-      {protocol::kAllUnits.begin, progress_.get_window_end(progress_.get_oldest_index())});
+      {protocol::kAllUnits.begin, progress_.get_clock_window_end(progress_.get_oldest_index())});
   if (is_granting && context_.now - context_.servers_verified_at <
                          kMinReportedStall + 3 * (context_.timing.get_typical_compute_time() +
                                                   context_.timing.get_typical_server_wait())) {

@@ -86,9 +86,9 @@ size_t StragglerPolicy::count_prior_attempts(const AttemptState& attempt) {
   return std::ranges::count_if(
       leases_.get_runs().at(attempt.units.begin).attempt_ids, [&](const auto prior_id) {
         WorkerState& worker = leases_.get_owner(prior_id);
-        const bool is_cut_off = worker.has_unresponsive_server && !attempt.is_blocked() &&
-                                worker.find_attempt(prior_id)->is_blocked();
-        return prior_id < attempt.id && !worker.is_silent && !is_cut_off;
+        const bool is_partitioned = worker.has_unresponsive_server && !attempt.is_blocked() &&
+                                    worker.find_attempt(prior_id)->is_blocked();
+        return prior_id < attempt.id && !worker.is_silent && !is_partitioned;
       });
 }
 
@@ -119,9 +119,9 @@ void StragglerPolicy::check_running_attempt(const WorkerState& worker, AttemptSt
   const base::Duration backup_time = context_.timing.get_read_time() + attempt_time;
   const auto get_time_to_block = [&] {
     // A unit whose backup is late too is probably slow everywhere.
-    const bool is_cut_off =
+    const bool is_partitioned =
         worker.has_unresponsive_server && !fleet_.get_preferred_worker_ids().empty();
-    if (attempt.prior_attempt_count > 0 && !is_cut_off) return Prediction::kInfinite;
+    if (attempt.prior_attempt_count > 0 && !is_partitioned) return Prediction::kInfinite;
     // A load unit that is pushing waits for servers, to whose load a backup only adds.
     if (progress_.is_loading()) {
       return attempt.phase == pb::ATTEMPT_COMPUTING && has_idle_worker() ? base::Duration{0}
@@ -146,16 +146,17 @@ void StragglerPolicy::check_running_attempt(const WorkerState& worker, AttemptSt
   run.retry.is_retry = true;
   if ((prediction.misses_deadline || prediction.is_overdue) && !prediction.is_uncertain) {
     run.retry.interrupted_at = prediction.delayed_since;
-    run.retry.needs_proven_worker |= attempt.is_retry && worker.committed_unit_count == 0;
+    run.retry.requires_worker_with_commit |= attempt.is_retry && worker.committed_unit_count == 0;
   }
   leases_.request_backup(units.begin);
 }
 
-// Returns whether later units have taken a quarter of the window that these leave open.
-bool StragglerPolicy::is_overtaken(UnitRange units) const {
+// Returns whether later units have taken a quarter of the clock window that these leave open.
+bool StragglerPolicy::lags_clock_window(UnitRange units) const {
   const auto granted_count = static_cast<int64_t>(progress_.get_committed_unit_count() +
                                                   leases_.get_in_flight_unit_count());
-  return 4 * (granted_count - units.end) > progress_.get_window_end(units.begin) - units.begin;
+  return 4 * (granted_count - units.end) >
+         progress_.get_clock_window_end(units.begin) - units.begin;
 }
 
 // Returns whether a ready run waits for nothing but a slot of its worker.
@@ -181,7 +182,7 @@ bool StragglerPolicy::needs_second_reader(const WorkerState& worker, UnitRange u
 }
 
 // Applies the backup rule to units that wait for their worker's reader or for its earlier units.
-// Assignments run ahead of the window, so any delay may block it.
+// Assignments run ahead of the clock window, so any delay may block it.
 void StragglerPolicy::check_assigned_units(WorkerState& worker, UnitRange units) {
   if (!context_.options.enable_moves || fleet_.get_trainer_count() == 1) return;
   const uint32_t move_count =
@@ -195,8 +196,9 @@ void StragglerPolicy::check_assigned_units(WorkerState& worker, UnitRange units)
   Prediction prediction;
   if (read != nullptr)
     prediction = context_.timing.predict_finish(worker, *read, move_count, context_.now);
-  const bool is_in_window = units.begin < progress_.get_window_end(progress_.get_oldest_index());
-  const base::Duration backlog = is_in_window && is_delaying_grants(worker)
+  const bool is_in_clock_window =
+      units.begin < progress_.get_clock_window_end(progress_.get_oldest_index());
+  const base::Duration backlog = is_in_clock_window && is_delaying_grants(worker)
                                      ? queues_.estimate_backlog(worker, units.end)
                                      : base::Duration{0};
   const bool is_read_slow = prediction.misses_deadline || prediction.remaining_time > backlog;
@@ -215,7 +217,7 @@ void StragglerPolicy::check_assigned_units(WorkerState& worker, UnitRange units)
                                                    worker.pipeline_depth);
   const int backoff_factor = 1 << std::min(move_count, kMaxDoublingCount);
   const bool is_about_to_block =
-      is_read_slow && !progress_.is_loading() && is_overtaken(units) &&
+      is_read_slow && !progress_.is_loading() && lags_clock_window(units) &&
       context_.now - read->started_at >
           (context_.timing.get_read_time(read->units.size()) + kSuspicionTimeout) * backoff_factor;
   const bool is_read_late = prediction.misses_deadline && prediction.remaining_time > read_time;
@@ -252,14 +254,14 @@ void StragglerPolicy::check_assigned_units(WorkerState& worker, UnitRange units)
 base::Duration StragglerPolicy::estimate_time_to_block(UnitIndex index) const {
   const auto granted_count = static_cast<int64_t>(progress_.get_committed_unit_count() +
                                                   leases_.get_in_flight_unit_count());
-  return estimate_fleet_time(progress_.get_window_end(index) - granted_count);
+  return estimate_fleet_time(progress_.get_clock_window_end(index) - granted_count);
 }
 
 // Returns the time for which workers can get other assignments while the unit is uncommitted.
 base::Duration StragglerPolicy::estimate_time_to_idle(UnitIndex index) const {
   int64_t unit_count = 0;
   for (const UnitRange units : leases_.get_open_units().get_ranges(kNoWorker).list_overlaps(
-           {0, progress_.get_window_end(index)})) {
+           {0, progress_.get_clock_window_end(index)})) {
     unit_count += units.size();
   }
   return estimate_fleet_time(unit_count);

@@ -47,7 +47,7 @@ class StragglerPolicy {
                             const Prediction& prediction);
   void check_running_attempt(const WorkerState& worker, AttemptState& attempt,
                              const Prediction& prediction);
-  bool is_overtaken(UnitRange units) const;
+  bool lags_clock_window(UnitRange units) const;
   bool is_delaying_grants(const WorkerState& worker) const;
   bool needs_second_reader(const WorkerState& worker, UnitRange units) const;
   void check_assigned_units(WorkerState& worker, UnitRange units);

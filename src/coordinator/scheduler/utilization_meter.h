@@ -17,9 +17,9 @@ enum class Constraint {
   kWorkers,        // None has a free slot.
   kInput,          // The oldest open units are not ready.
   kServers,        // Requests are queueing at the servers.
-  kWindow,         // The staleness bound.
+  kClockWindow,    // The staleness bound.
   kInFlightLimit,  // The limit on units in flight.
-  kRamp,           // That limit or the window, while the start or the end of the job reduces it.
+  kRamp,  // That limit or the clock window, while the start or the end of the job reduces it.
 };
 
 // What has limited the job in the last few seconds.

@@ -24,7 +24,7 @@ bool is_untried(const WorkerState& worker) {
 
 // Returns whether the worker's next task decides on its exclusion. If that task fails, the failure
 // counts against no unit.
-bool awaits_verdict(const WorkerState& worker) {
+bool has_pending_retry_result(const WorkerState& worker) {
   return worker.failures && worker.failures->contradicted_at && !worker.failures->is_excluded &&
          worker.failures->crash_count == 0;
 }
@@ -108,7 +108,7 @@ bool WorkerChoice::accepts_units(const WorkerState& worker, UnitRange units,
   }
   const auto has_suspect = std::bind_front(&FailurePolicy::has_suspect, &context_.failure_policy);
   if (has_suspect(units)) {
-    has_held_suspects_ |= context_.failure_policy.are_suspects_held(context_.now);
+    has_quarantined_units_ |= context_.failure_policy.are_suspects_quarantined(context_.now);
     // A later suspect that is not being read may be waiting for these units.
     const auto is_assigned_suspect = [&](const auto& entry) {
       const UnitRange assigned_units = entry.second.units;
@@ -116,7 +116,7 @@ bool WorkerChoice::accepts_units(const WorkerState& worker, UnitRange units,
           worker.find_read(assigned_units) != nullptr && !worker.is_waiting_for_memory;
       return (is_being_read || assigned_units.begin < units.begin) && has_suspect(assigned_units);
     };
-    if (has_held_suspects_ ||
+    if (has_quarantined_units_ ||
         std::ranges::any_of(worker.attempts, has_suspect, &AttemptState::units) ||
         std::ranges::any_of(leases_.get_open_units().get_ranges(worker.id), is_assigned_suspect)) {
       return false;
@@ -126,9 +126,9 @@ bool WorkerChoice::accepts_units(const WorkerState& worker, UnitRange units,
   // The spare has had no failure, although reads may have been moved from it while it was busy.
   if (is_spare(worker) && worker.attempts.empty() && worker.committed_unit_count > 0) return true;
   // A failed read makes its whole split a retry, so the job may have no other units left.
-  if (progress_.requires_preparation() && awaits_verdict(worker) && !retry.interrupted_at)
+  if (progress_.requires_preparation() && has_pending_retry_result(worker) && !retry.interrupted_at)
     return true;
-  // Bad workers can fail the whole window, which leaves no other unit to show that one has
+  // Bad workers can fail the whole clock window, which leaves no other unit to show that one has
   // recovered.
   if (is_excluded(worker) && !progress_.requires_preparation() && !retry.interrupted_at &&
       !has_suspect(units) && !worker.has_attempt(units) &&
@@ -144,19 +144,20 @@ bool WorkerChoice::accepts_units(const WorkerState& worker, UnitRange units,
   };
   const auto find_by_id = [this](WorkerId worker_id) { return fleet_.find_worker(worker_id); };
   const bool allows_avoided_worker =
-      retry.needs_proven_worker && std::ranges::none_of(
-                                       fleet_.get_preferred_worker_ids(),
-                                       [&](const WorkerState* candidate) {
-                                         return is_candidate(candidate) &&
-                                                candidate->committed_unit_count > 0;
-                                       },
-                                       find_by_id);
+      retry.requires_worker_with_commit && std::ranges::none_of(
+                                               fleet_.get_preferred_worker_ids(),
+                                               [&](const WorkerState* candidate) {
+                                                 return is_candidate(candidate) &&
+                                                        candidate->committed_unit_count > 0;
+                                               },
+                                               find_by_id);
   const auto is_proven_candidate = [&](const WorkerState* candidate) {
     return (allows_avoided_worker ? can_retry(candidate) : is_candidate(candidate)) &&
            candidate->committed_unit_count > 0;
   };
   const auto is_idle_candidate = [&](const WorkerState* candidate) {
-    return (retry.needs_proven_worker ? is_proven_candidate(candidate) : is_candidate(candidate)) &&
+    return (retry.requires_worker_with_commit ? is_proven_candidate(candidate)
+                                              : is_candidate(candidate)) &&
            candidate->attempts.empty();
   };
   // Waiting for a busy worker could miss the deadline.
@@ -166,7 +167,7 @@ bool WorkerChoice::accepts_units(const WorkerState& worker, UnitRange units,
       std::ranges::none_of(fleet_.get_preferred_worker_ids(), is_idle_candidate, find_by_id)) {
     return true;
   }
-  if (retry.needs_proven_worker &&
+  if (retry.requires_worker_with_commit &&
       std::ranges::any_of(fleet_.get_preferred_worker_ids(), is_proven_candidate, find_by_id)) {
     return is_proven_candidate(&worker);
   }
@@ -220,9 +221,10 @@ WorkerState* WorkerChoice::find_backup_worker(const WorkerQueue& queue, UnitRang
   return nullptr;
 }
 
-void WorkerChoice::release_held_suspects() {
-  if (!has_held_suspects_ || context_.failure_policy.are_suspects_held(context_.now)) return;
-  has_held_suspects_ = false;
+void WorkerChoice::release_quarantined_units() {
+  if (!has_quarantined_units_ || context_.failure_policy.are_suspects_quarantined(context_.now))
+    return;
+  has_quarantined_units_ = false;
   std::vector<WorkerState*> workers;
   for (auto& [worker_id, worker] : fleet_.get_workers()) workers.push_back(&worker);
   const uint64_t seed = base::mix64(context_.now.time_since_epoch().count());

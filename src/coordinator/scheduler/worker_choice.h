@@ -37,7 +37,7 @@ class WorkerChoice {
 
   // Also shuffles the queues. The worker that has been idle longest may be the next to be revoked,
   // and a suspect that always went to it would seem to kill its workers.
-  void release_held_suspects();
+  void release_quarantined_units();
 
  private:
   bool is_healthy(const WorkerState& worker) const;
@@ -50,7 +50,7 @@ class WorkerChoice {
   LeaseTable& leases_;
   WorkerQueues& queues_;
   WorkerId spare_id_ = kNoWorker;
-  bool has_held_suspects_ = false;
+  bool has_quarantined_units_ = false;
 };
 
 }  // namespace spotps::coordinator

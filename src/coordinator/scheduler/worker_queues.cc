@@ -107,13 +107,13 @@ base::Duration WorkerQueues::estimate_backlog(const WorkerState& worker, UnitInd
          (worker.has_aborted_attempt ? context_.now - worker.progressed_at : base::Duration{0});
 }
 
-// Returns a ready run that repeats an aborted attempt. It is inside the window, so it delays the
-// worker's older runs only by its own duration.
+// Returns a ready run that repeats an aborted attempt. It is inside the clock window, so it delays
+// the worker's older runs only by its own duration.
 std::optional<UnitRange> WorkerQueues::find_aborted_run(const WorkerState& worker) const {
   for (const auto& [end, entry] : leases_.get_open_units().get_ranges(worker.id)) {
     if (entry.units.begin >= entry.value.aborted_end) continue;
-    // A job's last window can end inside the aborted run, and must not block the oldest unit.
-    if (entry.units.begin >= progress_.get_window_end(progress_.get_oldest_index())) break;
+    // A job's last clock window can end inside the aborted run, and must not block the oldest unit.
+    if (entry.units.begin >= progress_.get_clock_window_end(progress_.get_oldest_index())) break;
     const auto* run = worker.ready_runs.find(entry.units.begin);
     if (run != nullptr && leases_.get_open_units().get_assignees().covers(run->units))
       return run->units;

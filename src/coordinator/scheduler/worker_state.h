@@ -139,7 +139,6 @@ struct WorkerState {
   // Failures and stalls since the last commit.
   uint32_t fault_count = 0;
   base::TimePoint suspended_until;
-  std::optional<base::TimePoint> slow_since;
   std::shared_ptr<WorkerFailures> failures;  // Null if none since the last commit.
   // Since its last commit. Units taken from it are a reassignment if it turns out to be faulty.
   bool has_lost_units = false;

@@ -166,7 +166,7 @@ function renderFigures(status) {
       createElement("small", "", details))));
 }
 
-// Returns the runs of points between outages.
+// Returns the sequences of points between outages.
 function splitAtGaps(points) {
   const intervals = points.slice(1).map((point, index) => point.seconds - points[index].seconds);
   const medianInterval = [...intervals].sort((left, right) => left - right)[(intervals.length - 1) >> 1];

@@ -9,7 +9,7 @@ namespace {
 constexpr uint64_t kBytesPerCell = 8;
 // Bounds the sample of lists and long texts, in bytes for each cell that was planned.
 constexpr uint64_t kMaxBytesPerCell = 256;
-constexpr uint64_t kWindowSize = 256 << 10;
+constexpr uint64_t kRangeSize = 256 << 10;
 
 NameSet get_ignored_names(const pb::InputSchema& schema) {
   NameSet names(schema.ignored_columns());
@@ -203,16 +203,16 @@ Result<TableSample> sample_parquet_cells(const pb::InputFile& file, const pb::Te
   const uint64_t total_count = table->get_row_count();
   const uint64_t row_count =
       std::min(total_count, sample_size / kBytesPerCell / (indexes.size() + 1) + 1);
-  const uint64_t window_count =
-      row_count == total_count ? 1 : std::max<uint64_t>(sample_size / kWindowSize, 1);
-  std::vector<PositionRange> windows;
-  for (uint64_t window = 0; window < window_count; ++window) {
+  const uint64_t range_count =
+      row_count == total_count ? 1 : std::max<uint64_t>(sample_size / kRangeSize, 1);
+  std::vector<PositionRange> ranges;
+  for (uint64_t range = 0; range < range_count; ++range) {
     const uint64_t begin_row =
-        (total_count - row_count / window_count) / std::max<uint64_t>(window_count - 1, 1) * window;
-    windows.push_back({begin_row, begin_row + row_count / window_count});
+        (total_count - row_count / range_count) / std::max<uint64_t>(range_count - 1, 1) * range;
+    ranges.push_back({begin_row, begin_row + row_count / range_count});
   }
-  RETURN_IF_ERROR(table->explain_error(table->prefetch_rows(windows)));
-  for (const auto [begin_row, end_row] : windows) {
+  RETURN_IF_ERROR(table->explain_error(table->prefetch_rows(ranges)));
+  for (const auto [begin_row, end_row] : ranges) {
     RETURN_IF_ERROR(table->explain_error(sample_rows(
         *table, begin_row, end_row, indexes, options.schema.decimal_separator() == ",", samples)));
   }

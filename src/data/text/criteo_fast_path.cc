@@ -18,11 +18,11 @@ namespace spotps::data {
 namespace {
 
 constexpr int kGroupCount = 5;
-// Separators are found for a window of text at a time. The first window of a call is small, because
-// an irregular row wastes the rest of it.
-constexpr size_t kMinWindowSize = 384;
-constexpr size_t kMaxWindowSize = 4096;
-static_assert(kMinWindowSize > size_t{9} * kCriteoFieldCount);
+// Separators are found for a segment of text at a time. The first segment of a call is small,
+// because an irregular row wastes the rest of it.
+constexpr size_t kMinSegmentSize = 384;
+constexpr size_t kMaxSegmentSize = 4096;
+static_assert(kMinSegmentSize > size_t{9} * kCriteoFieldCount);
 constexpr int kIntegerLanesOfSecondGroup = (1 << (kCriteoIntegerCount - 8)) - 1;
 
 // For each mask of cells, their indexes in the lane order that unpacking turns into key order.
@@ -83,16 +83,16 @@ SPOTPS_AVX2 inline size_t find_separators(std::string_view text, char separator,
   return count;
 }
 
-SPOTPS_AVX2 inline __m256i broadcast_cell(const char* window, size_t separator_index) {
-  return _mm256_broadcastq_epi64(_mm_loadu_si64(window + separator_index + 1));
+SPOTPS_AVX2 inline __m256i broadcast_cell(const char* segment, size_t separator_index) {
+  return _mm256_broadcastq_epi64(_mm_loadu_si64(segment + separator_index + 1));
 }
 
 // Returns the first 8 bytes of cells 0, 1, 4 and 5.
-SPOTPS_AVX2 inline __m256i load_cells(const char* window, const uint16_t* separators) {
-  return _mm256_blend_epi32(_mm256_blend_epi32(broadcast_cell(window, separators[0]),
-                                               broadcast_cell(window, separators[1]), 0x0c),
-                            _mm256_blend_epi32(broadcast_cell(window, separators[4]),
-                                               broadcast_cell(window, separators[5]), 0xc0),
+SPOTPS_AVX2 inline __m256i load_cells(const char* segment, const uint16_t* separators) {
+  return _mm256_blend_epi32(_mm256_blend_epi32(broadcast_cell(segment, separators[0]),
+                                               broadcast_cell(segment, separators[1]), 0x0c),
+                            _mm256_blend_epi32(broadcast_cell(segment, separators[4]),
+                                               broadcast_cell(segment, separators[5]), 0xc0),
                             0xf0);
 }
 
@@ -161,10 +161,10 @@ SPOTPS_AVX2 inline Conversion convert_tokens(__m256i low_text, __m256i high_text
           _mm256_cmpeq_epi32(errors, _mm256_setzero_si256())};
 }
 
-SPOTPS_AVX2 inline Conversion convert_group(const char* window, const uint16_t* separators,
+SPOTPS_AVX2 inline Conversion convert_group(const char* segment, const uint16_t* separators,
                                             __m256i sizes, int group_index) {
-  const __m256i low_text = load_cells(window, separators);
-  const __m256i high_text = load_cells(window, separators + 2);
+  const __m256i low_text = load_cells(segment, separators);
+  const __m256i high_text = load_cells(segment, separators + 2);
   if (group_index > 1) return convert_tokens(low_text, high_text, sizes);
   const Conversion integers = convert_integers(low_text, high_text, sizes);
   if (group_index == 0) return integers;
@@ -188,14 +188,14 @@ SPOTPS_AVX2 inline void store_keys(__m256i values, uint32_t cell_mask, int group
 // to a cell and makes it irregular.
 SPOTPS_AVX2 inline size_t parse_regular_row(std::string_view text, size_t row_begin,
                                             const uint16_t* separators, BatchBuilder& builder) {
-  const char* const window = text.data();
-  const char label = window[row_begin];
+  const char* const segment = text.data();
+  const char label = segment[row_begin];
   if ((label != '0' && label != '1') || separators[0] != row_begin + 1) return 0;
   size_t row_end = separators[kCriteoFieldCount - 1] + 1;
-  const int last_size = window[row_end] > '\r' ? 8 : 0;
+  const int last_size = segment[row_end] > '\r' ? 8 : 0;
   row_end += last_size;
-  row_end += window[row_end] == '\r';
-  if (row_end >= text.size() || window[row_end] != '\n') return 0;
+  row_end += segment[row_end] == '\r';
+  if (row_end >= text.size() || segment[row_end] != '\n') return 0;
 
   uint64_t* keys = builder.reserve_keys(8 * kGroupCount);
   size_t key_count = 0;
@@ -210,7 +210,7 @@ SPOTPS_AVX2 inline size_t parse_regular_row(std::string_view text, size_t row_be
       sizes = _mm256_blend_epi32(sizes, _mm256_set1_epi64x(last_size), 0xc0);
     }
     const __m256i is_empty = _mm256_cmpeq_epi32(sizes, _mm256_setzero_si256());
-    const Conversion conversion = convert_group(window, group_separators, sizes, group_index);
+    const Conversion conversion = convert_group(segment, group_separators, sizes, group_index);
     is_accepted = _mm256_and_si256(is_accepted, _mm256_or_si256(conversion.is_regular, is_empty));
     const uint32_t cell_mask = _mm256_movemask_ps(_mm256_castsi256_ps(is_empty)) ^ 0xff;
     store_keys(conversion.values, cell_mask, group_index, keys + key_count);
@@ -224,12 +224,13 @@ SPOTPS_AVX2 inline size_t parse_regular_row(std::string_view text, size_t row_be
 
 SPOTPS_AVX2 size_t parse_regular_rows(std::string_view text, char separator,
                                       BatchBuilder& builder) {
-  std::array<uint16_t, kMaxWindowSize + 2> separators;
+  std::array<uint16_t, kMaxSegmentSize + 2> separators;
   size_t parsed_size = 0;
-  for (size_t window_size = kMinWindowSize;;
-       window_size = std::min(4 * window_size, kMaxWindowSize)) {
+  for (size_t segment_size = kMinSegmentSize;;
+       segment_size = std::min(4 * segment_size, kMaxSegmentSize)) {
     const std::string_view rest = text.substr(parsed_size);
-    const size_t count = find_separators(rest.substr(0, window_size), separator, separators.data());
+    const size_t count =
+        find_separators(rest.substr(0, segment_size), separator, separators.data());
     if (count < kCriteoFieldCount) return parsed_size;
     separators[count] = separators[count + 1] = 0;
     size_t row_begin = 0;

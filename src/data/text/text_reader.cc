@@ -28,24 +28,25 @@ class TextReader final : public FileReader {
   Status read_range(uint64_t begin, uint64_t end, uint64_t& bad_row_budget,
                     BatchCallback callback) override {
     const uint64_t end_offset = get_offset(end);
-    window_ = {};
-    window_offset_ = get_offset(begin);
-    if (end_offset - window_offset_ > file_.source->get_preferred_read_size()) {
-      prefetch_rows(window_offset_, end_offset);
+    pending_text_ = {};
+    pending_offset_ = get_offset(begin);
+    if (end_offset - pending_offset_ > file_.source->get_preferred_read_size()) {
+      prefetch_rows(pending_offset_, end_offset);
     }
-    if (window_offset_ > file_.entry.data_offset()) RETURN_IF_ERROR(skip_to_row_start(end_offset));
-    while (window_offset_ < end_offset) {
+    if (pending_offset_ > file_.entry.data_offset()) RETURN_IF_ERROR(skip_to_row_start(end_offset));
+    while (pending_offset_ < end_offset) {
       const size_t size = get_decodable_size(end_offset);
       if (size == 0) {
-        if (window_.size() > kMaxRowBytes) return make_long_row_error(locate_row(window_offset_));
-        RETURN_IF_ERROR(extend_window(end_offset));
+        if (pending_text_.size() > kMaxRowBytes)
+          return make_long_row_error(locate_row(pending_offset_));
+        RETURN_IF_ERROR(extend_pending_text(end_offset));
         continue;
       }
       RETURN_IF_ERROR(decoder_.decode_rows(
-          window_.substr(0, size), bad_row_budget,
-          [&](size_t index) { return locate_row(window_offset_ + index); }, callback,
-          window_.size() - size));
-      advance_window(size);
+          pending_text_.substr(0, size), bad_row_budget,
+          [&](size_t index) { return locate_row(pending_offset_ + index); }, callback,
+          pending_text_.size() - size));
+      advance_pending_text(size);
     }
     return {};
   }
@@ -77,41 +78,42 @@ class TextReader final : public FileReader {
 
   // A row starts after a newline, so the search begins one byte before the range.
   Status skip_to_row_start(uint64_t end_offset) {
-    --window_offset_;
-    while (window_offset_ < end_offset) {
-      RETURN_IF_ERROR(extend_window(end_offset));
-      const size_t newline_index = window_.find('\n');
+    --pending_offset_;
+    while (pending_offset_ < end_offset) {
+      RETURN_IF_ERROR(extend_pending_text(end_offset));
+      const size_t newline_index = pending_text_.find('\n');
       const bool is_found = newline_index != std::string_view::npos;
-      advance_window(is_found ? newline_index + 1 : window_.size());
+      advance_pending_text(is_found ? newline_index + 1 : pending_text_.size());
       if (is_found) break;
     }
     return {};
   }
 
-  // Returns the size of the window's complete rows that start before end_offset.
+  // Returns the size of pending_text_'s complete rows that start before end_offset.
   size_t get_decodable_size(uint64_t end_offset) const {
-    const size_t last_row_end = window_.find('\n', end_offset - window_offset_ - 1);
+    const size_t last_row_end = pending_text_.find('\n', end_offset - pending_offset_ - 1);
     if (last_row_end != std::string_view::npos) return last_row_end + 1;
-    if (window_offset_ + window_.size() == file_.entry.byte_count()) return window_.size();
-    return window_.rfind('\n') + 1;
+    if (pending_offset_ + pending_text_.size() == file_.entry.byte_count())
+      return pending_text_.size();
+    return pending_text_.rfind('\n') + 1;
   }
 
-  void advance_window(size_t size) {
-    window_.remove_prefix(size);
-    window_offset_ += size;
+  void advance_pending_text(size_t size) {
+    pending_text_.remove_prefix(size);
+    pending_offset_ += size;
   }
 
-  // Reads at least the window's size, so that a long row costs linear time.
-  Status extend_window(uint64_t end_offset) {
-    const size_t kept_size = window_.size();
-    const uint64_t read_offset = window_offset_ + kept_size;
+  // Reads at least pending_text_'s size, so that a long row costs linear time.
+  Status extend_pending_text(uint64_t end_offset) {
+    const size_t kept_size = pending_text_.size();
+    const uint64_t read_offset = pending_offset_ + kept_size;
     const uint64_t range_remainder = end_offset - std::min(end_offset, read_offset);
     uint64_t read_size = std::min(range_remainder, file_.source->get_preferred_read_size());
     read_size = std::max(read_size + kLookaheadSize, kept_size);
     read_size = std::min(read_size, file_.entry.byte_count() - read_offset);
-    if (kept_size > 0) std::memmove(buffer_.data(), window_.data(), kept_size);
+    if (kept_size > 0) std::memmove(buffer_.data(), pending_text_.data(), kept_size);
     buffer_.resize(std::max(buffer_.size(), kept_size + read_size + kTextPadding));
-    window_ = {buffer_.data(), kept_size + read_size};
+    pending_text_ = {buffer_.data(), kept_size + read_size};
     return file_.source->read_at(read_offset, {buffer_.data() + kept_size, read_size});
   }
 
@@ -140,8 +142,8 @@ class TextReader final : public FileReader {
   const OpenFile file_;
   TextDecoder decoder_;
   std::vector<char> buffer_;
-  std::string_view window_;     // The bytes of buffer_ that are read and not yet decoded.
-  uint64_t window_offset_ = 0;  // The file offset of window_.
+  std::string_view pending_text_;  // The bytes of buffer_ that are read and not yet decoded.
+  uint64_t pending_offset_ = 0;    // The file offset of pending_text_.
 };
 
 }  // namespace

@@ -17,12 +17,12 @@ class TextReservoir {
   // text starts with a row.
   void add_chunk(std::string_view text);
 
-  const std::vector<std::string>& get_windows() const { return windows_; }
+  const std::vector<std::string>& get_excerpts() const { return excerpts_; }
 
  private:
-  std::vector<std::string> windows_;
+  std::vector<std::string> excerpts_;
   uint64_t chunk_count_ = 0;
-  uint64_t chunks_per_window_ = 1;
+  uint64_t chunks_per_excerpt_ = 1;
 };
 
 // Sets the header's sampled_quotes, and has_multiline_rows if a quoted cell may continue on the
@@ -31,7 +31,7 @@ class TextReservoir {
 Status sample_quotes(const pb::InputFile& file, object_store::ByteSource& source,
                      const pb::InputSchema& schema, uint64_t sample_size, TextHeader& header);
 
-// Also samples the windows of reservoir. If decompresses_file is set, a compressed file is
+// Also samples the excerpts of reservoir. If decompresses_file is set, a compressed file is
 // decompressed twice to its end, and has the sample of its uncompressed text.
 Result<TableSample> sample_text_cells(const pb::InputFile& file, const TextHeader& header,
                                       const pb::InputSchema& schema, uint64_t sample_size,

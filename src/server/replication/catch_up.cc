@@ -11,7 +11,7 @@
 namespace spotps::server {
 namespace {
 
-Status insert_chunk(const pb::SnapshotReply& reply, const base::Buffer& payload,
+Status insert_chunk(const pb::ShardCopyReply& reply, const base::Buffer& payload,
                     table::ShardRows& rows) {
   if (base::hash_bytes(payload.span()) != reply.payload_checksum()) {
     return {ErrorCode::kDataLoss, "a chunk fails its checksum"};
@@ -35,7 +35,7 @@ void CatchUp::run_round() {
   std::vector<protocol::ShardId> stalled_shards;
   const auto previous_times = std::exchange(sourceless_times_, {});
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    if (!replicas_.needs_snapshot(*replica)) continue;
+    if (!replicas_.needs_copy(*replica)) continue;
     stalled_shards.push_back(shard);
     start_transfer(replica);
     const std::optional<protocol::ServerId> source = find_source(*replica);
@@ -63,20 +63,20 @@ void CatchUp::advance_transfers() {
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     const std::shared_ptr<Transfer> transfer = (entry++)->second;
     const Replica& replica = *transfer->replica;
-    if (!replicas_.contains_replica(replica) || !replicas_.needs_snapshot(replica)) {
+    if (!replicas_.contains_replica(replica) || !replicas_.needs_copy(replica)) {
       transfers_.erase(replica.get_shard());
     } else if (const std::optional<protocol::LogPosition> position = transfer->completed_position) {
       // The source can be ahead of this server's log.
       if (position->index > replicas_.get_log().get_last_index()) continue;
       transfers_.erase(replica.get_shard());
-      install_snapshot(*transfer, *position);
+      install_copy(*transfer, *position);
     } else if (is_request_lost(*transfer)) {
       request_chunk(*transfer);
     }
   }
 }
 
-protocol::LogIndex CatchUp::get_min_snapshot_index(const Replica& replica) const {
+protocol::LogIndex CatchUp::get_min_copy_index(const Replica& replica) const {
   return std::max(replica.get_applied_index() + 1, replicas_.get_log().get_base_index());
 }
 
@@ -89,7 +89,7 @@ std::optional<protocol::ServerId> CatchUp::find_source(const Replica& replica) c
     const auto entry = peer.replicas.find(replica.get_shard());
     if (entry == peer.replicas.end()) continue;
     const protocol::LogIndex applied_index = entry->second.applied_index();
-    if (applied_index < get_min_snapshot_index(replica)) continue;
+    if (applied_index < get_min_copy_index(replica)) continue;
     const std::pair rank(protocol::find_replica(shard, server_id) != nullptr, applied_index);
     if (rank <= source_rank) continue;
     source = server_id;
@@ -132,9 +132,9 @@ void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
   const auto transfer = std::make_shared<Transfer>(
       Transfer{replica, *source, replicas_.make_empty_rows(), make_request(*source),
                get_source_bytes(*replica, *source)});
-  transfer->request.mutable_snapshot_request()->set_shard(shard);
-  transfer->request.mutable_snapshot_request()->set_min_applied_index(
-      get_min_snapshot_index(*replica));
+  transfer->request.mutable_shard_copy_request()->set_shard(shard);
+  transfer->request.mutable_shard_copy_request()->set_min_applied_index(
+      get_min_copy_index(*replica));
   transfers_[shard] = transfer;
   request_chunk(*transfer);
 }
@@ -180,7 +180,7 @@ void CatchUp::handle_reply(net::ConnectionId connection, const pb::Message& repl
     if (peer.connection != connection) continue;
     peer.last_reply_time = context_.now();
     peer.has_replied = true;
-    if (reply.has_snapshot_reply()) {
+    if (reply.has_shard_copy_reply()) {
       peer.last_chunk_time = context_.now();
       handle_chunk(peer, reply, std::move(payload));
     } else if (reply.has_replica_query_reply()) {
@@ -201,7 +201,7 @@ void CatchUp::handle_chunk(Peer& peer, const pb::Message& reply, base::Buffer pa
     return transfer.request_time && transfer.request.request_id() == reply.request_id();
   });
   if (entry == transfers_.end()) return;
-  const pb::SnapshotReply& chunk = reply.snapshot_reply();
+  const pb::ShardCopyReply& chunk = reply.shard_copy_reply();
   if (!chunk.available()) {
     peer.replicas.erase(entry->first);
     transfers_.erase(entry);
@@ -221,38 +221,37 @@ void CatchUp::handle_chunk(Peer& peer, const pb::Message& reply, base::Buffer pa
         if (status->ok()) {
           finish_chunk(transfer, chunk);
         } else {
-          spdlog::warn("discarding a snapshot of shard {}: {}", shard, status->message());
+          spdlog::warn("discarding a copy of shard {}: {}", shard, status->message());
           transfers_.erase(current);
         }
       });
 }
 
 void CatchUp::finish_chunk(const std::shared_ptr<Transfer>& transfer,
-                           const pb::SnapshotReply& reply) {
+                           const pb::ShardCopyReply& reply) {
   if (reply.is_last_chunk()) {
     transfer->completed_position = {reply.applied_index(), reply.applied_hash()};
     advance_transfers();
     for (const auto& [shard, replica] : replicas_.get_replicas()) {
-      if (replica != transfer->replica && replicas_.needs_snapshot(*replica))
-        start_transfer(replica);
+      if (replica != transfer->replica && replicas_.needs_copy(*replica)) start_transfer(replica);
     }
     return;
   }
   transfer->request.set_request_id(++last_request_id_);
-  pb::SnapshotRequest& request = *transfer->request.mutable_snapshot_request();
-  request.set_snapshot_id(reply.snapshot_id());
+  pb::ShardCopyRequest& request = *transfer->request.mutable_shard_copy_request();
+  request.set_copy_id(reply.copy_id());
   request.set_chunk_index(request.chunk_index() + 1);
   request_chunk(*transfer);
 }
 
-void CatchUp::install_snapshot(const Transfer& transfer, protocol::LogPosition position) {
+void CatchUp::install_copy(const Transfer& transfer, protocol::LogPosition position) {
   const RetainedLog& log = replicas_.get_log();
   Replica& replica = *transfer.replica;
   if (position.index <= replica.get_applied_index() || position.index < log.get_base_index())
     return;
   if (log.conflicts_with(position)) {
     spdlog::warn(
-        "discarding a snapshot of shard {} from server {}: its log batch {} with hash {:x} "
+        "discarding a copy of shard {} from server {}: its log batch {} with hash {:x} "
         "is not in the coordinators' log",
         replica.get_shard(), transfer.source, position.index, position.hash);
     return;

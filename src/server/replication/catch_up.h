@@ -9,7 +9,7 @@
 
 namespace spotps::server {
 
-// Installs snapshots into stalled replicas. While any replica needs one, it queries all holders of
+// Installs copies into stalled replicas. While any replica needs one, it queries all holders of
 // its shard in rounds, and copies from one that is ahead, preferably a current replica.
 class CatchUp {
  public:
@@ -43,13 +43,12 @@ class CatchUp {
     pb::Message request;                          // For the next chunk.
     uint64_t memory_bytes = 0;                    // Of the source's replica.
     std::optional<base::TimePoint> request_time;  // Set while the request is unanswered.
-    std::optional<protocol::LogPosition>
-        completed_position;  // Set when rows holds the whole snapshot.
+    std::optional<protocol::LogPosition> completed_position;  // Set when rows holds the whole copy.
   };
 
   void run_round();
   void advance_transfers();
-  protocol::LogIndex get_min_snapshot_index(const Replica& replica) const;
+  protocol::LogIndex get_min_copy_index(const Replica& replica) const;
   std::optional<protocol::ServerId> find_source(const Replica& replica) const;
   uint64_t get_source_bytes(const Replica& replica, protocol::ServerId source) const;
   bool has_memory_for_transfer(const Replica& replica, protocol::ServerId source) const;
@@ -58,8 +57,8 @@ class CatchUp {
   bool is_request_lost(const Transfer& transfer) const;
   void request_chunk(Transfer& transfer);
   void handle_chunk(Peer& peer, const pb::Message& reply, base::Buffer payload);
-  void finish_chunk(const std::shared_ptr<Transfer>& transfer, const pb::SnapshotReply& reply);
-  void install_snapshot(const Transfer& transfer, protocol::LogPosition position);
+  void finish_chunk(const std::shared_ptr<Transfer>& transfer, const pb::ShardCopyReply& reply);
+  void install_copy(const Transfer& transfer, protocol::LogPosition position);
   void drop_peer(protocol::ServerId server_id);
   pb::Message make_request(protocol::ServerId server_id);
 

@@ -61,7 +61,7 @@ uint64_t CheckpointManager::estimate_base_bytes(const Replica& replica) const {
   const ShardExecutor::Sizes sizes = replica.get_executor()->get_sizes();
   const uint64_t table_count =
       std::min<uint64_t>(sizes.row_count, replicas_.get_schema()->get_table_count());
-  return add_chunk_padding(sizes.packed_bytes, context_.get_options().snapshot_chunk_bytes) +
+  return add_chunk_padding(sizes.packed_bytes, context_.get_options().scan_chunk_bytes) +
          (table_count + 2) * base::kPageBytes;
 }
 

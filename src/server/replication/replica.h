@@ -77,7 +77,7 @@ class Replica {
   // Records that the rows include a slice of the WAL's segment.
   void record_applied_segment(SegmentNumber segment, protocol::LogIndex commit_index);
 
-  // Replaces the rows by those of a checkpoint or snapshot. Requires that the log has reached it.
+  // Replaces the rows by those of a checkpoint or shard copy. Requires that the log has reached it.
   void install_rows(std::shared_ptr<ShardExecutor> executor, protocol::LogPosition position);
 
   void record_checkpoint(protocol::LogIndex index);

@@ -105,7 +105,7 @@ void ReplicaSet::install_rows(Replica& replica, std::shared_ptr<table::ShardRows
   if (staged_.has_slices(replica.get_shard())) prune_all_stages(replica.get_shard());
 }
 
-bool ReplicaSet::needs_snapshot(const Replica& replica) const {
+bool ReplicaSet::needs_copy(const Replica& replica) const {
   if (!replica.is_stalled() || replica.is_log_only() || replica.has_slice_source()) return false;
   if (replica.is_current()) return true;
   const auto is_unapplied_commit = [&](const auto& attempt) {
@@ -162,7 +162,7 @@ void ReplicaSet::handle_batch(const pb::LogBatch& batch) {
   snapshot_scans_.follow_log();
 }
 
-void ReplicaSet::handle_log_snapshot() {
+void ReplicaSet::handle_base_state() {
   follow_shard_map();
   prune_all_stages();
 }

@@ -52,13 +52,13 @@ class ReplicaSet {
 
   std::shared_ptr<table::ShardRows> make_empty_rows();
 
-  // Replaces the rows by those of a checkpoint or snapshot. Requires that the log has reached it.
+  // Replaces the rows by those of a checkpoint or shard copy. Requires that the log has reached it.
   void install_rows(Replica& replica, std::shared_ptr<table::ShardRows> rows,
                     protocol::LogPosition position);
 
   // True if it is stalled and gets no slices, and is either current and not log-only, or retired
   // with committed slices that may exist nowhere else.
-  bool needs_snapshot(const Replica& replica) const;
+  bool needs_copy(const Replica& replica) const;
 
   bool are_all_synced() const;
 
@@ -67,7 +67,7 @@ class ReplicaSet {
 
   // Follow the log, which has already changed.
   void handle_batch(const pb::LogBatch& batch);
-  void handle_log_snapshot();
+  void handle_base_state();
 
   void add_stage(protocol::AttemptId attempt_id, DurableStage added);
 

@@ -12,8 +12,8 @@ std::optional<protocol::LogIndex> RetainedLog::find_commit_index(
   return found->second;
 }
 
-Status RetainedLog::install_snapshot(const pb::JobSnapshot& snapshot) {
-  ASSIGN_OR_RETURN(state_, protocol::JobState::restore(snapshot));
+Status RetainedLog::install_base_state(const pb::EncodedJobState& encoded) {
+  ASSIGN_OR_RETURN(state_, protocol::JobState::restore(encoded));
   reset_entries();
   return {};
 }

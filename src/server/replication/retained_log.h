@@ -52,14 +52,14 @@ class RetainedLog {
             get_entry(position.index).position.hash != position.hash);
   }
 
-  // Returns whether the log has been in that term since the job's start or the last snapshot.
+  // Returns whether the log has been in that term since the job's start or the last base state.
   bool has_term(uint64_t term_nonce) const { return term_nonces_.contains(term_nonce); }
 
   bool is_decided(protocol::AttemptId attempt_id) const {
     return state_.get_attempt_outcome(attempt_id) != protocol::AttemptOutcome::kUndecided;
   }
 
-  Status install_snapshot(const pb::JobSnapshot& snapshot);
+  Status install_base_state(const pb::EncodedJobState& encoded);
 
   // Returns kDataLoss, and changes nothing, unless the batch continues this log.
   Result<pb::LogBatch> append_batch(std::string_view serialized_batch);

@@ -21,7 +21,7 @@ ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner 
       sweep_(*rows_, &deferred_operations_),
       sizes_(measure_sizes()) {}
 
-// A queued task may own a snapshot, which needs its tables when it is destroyed.
+// A queued task may own a cursor, which needs its tables when it is destroyed.
 ShardExecutor::~ShardExecutor() {
   if (windowed_rows_) rows_->attach_tables(std::move(windowed_rows_));
 }
@@ -174,27 +174,25 @@ ShardScan::ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> execut
                      table::RowFormat format, table::ScanPurpose purpose)
     : context_(context),
       executor_(std::move(executor)),
-      snapshot_(std::make_shared<std::optional<table::ShardSnapshot>>()) {
-  auto take_snapshot = [snapshot = snapshot_, rows = executor_->rows_, format, purpose,
-                        chunk_bytes =
-                            context.get_options().snapshot_chunk_bytes](table::ShardRows&) {
-    snapshot->emplace(rows, chunk_bytes, format, purpose);
+      cursor_(std::make_shared<std::optional<table::ShardCursor>>()) {
+  auto open_cursor = [cursor = cursor_, rows = executor_->rows_, format, purpose,
+                      chunk_bytes = context.get_options().scan_chunk_bytes](table::ShardRows&) {
+    cursor->emplace(rows, chunk_bytes, format, purpose);
   };
-  executor_->queue_task(std::move(take_snapshot));
+  executor_->queue_task(std::move(open_cursor));
 }
 
 ShardScan::~ShardScan() {
   *is_destroyed_ = true;
-  executor_->queue_task(
-      [snapshot = std::move(snapshot_)](table::ShardRows&) { snapshot->reset(); });
+  executor_->queue_task([cursor = std::move(cursor_)](table::ShardRows&) { cursor->reset(); });
 }
 
 void ShardScan::read_chunk(absl::AnyInvocable<void(const Chunk&)> on_read, ChunkProcessor process) {
-  executor_->post_task([snapshot = snapshot_, is_destroyed = is_destroyed_,
+  executor_->post_task([cursor = cursor_, is_destroyed = is_destroyed_,
                         loop_runner = context_.get_loop_runner(), on_read = std::move(on_read),
                         process = std::move(process)](table::ShardRows&) mutable {
-    Chunk chunk = (*snapshot)->read_chunk();
-    if (process) process(**snapshot, chunk);
+    Chunk chunk = (*cursor)->read_chunk();
+    if (process) process(**cursor, chunk);
     loop_runner([is_destroyed, chunk = std::move(chunk), on_read = std::move(on_read)]() mutable {
       if (!*is_destroyed) on_read(chunk);
     });

@@ -127,8 +127,8 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
 // the event loop.
 class ShardScan {
  public:
-  using Chunk = table::ShardSnapshot::Chunk;
-  using ChunkProcessor = absl::AnyInvocable<void(const table::ShardSnapshot&, const Chunk&)>;
+  using Chunk = table::ShardCursor::Chunk;
+  using ChunkProcessor = absl::AnyInvocable<void(const table::ShardCursor&, const Chunk&)>;
 
   ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> executor,
             table::RowFormat format = table::RowFormat::kLayout,
@@ -144,8 +144,8 @@ class ShardScan {
  private:
   NodeContext& context_;
   const std::shared_ptr<ShardExecutor> executor_;
-  // Only tasks of executor_ use the snapshot, and destroy it.
-  std::shared_ptr<std::optional<table::ShardSnapshot>> snapshot_;
+  // Only tasks of executor_ use the cursor, and destroy it.
+  std::shared_ptr<std::optional<table::ShardCursor>> cursor_;
   const std::shared_ptr<bool> is_destroyed_ = std::make_shared<bool>(false);
 };
 

@@ -10,7 +10,7 @@ namespace spotps::server {
 
 // Fetches the committed slices that a stalled replica lacks from the shard's other holders, which
 // keep those that they cannot apply. That brings a restarted server up to date without a copy of
-// any shard. While a replica gets slices, it does not need a snapshot. See
+// any shard. While a replica gets slices, it does not need a shard copy. See
 // journal/restart-in-place.md.
 class SliceFetcher {
  public:

@@ -16,7 +16,7 @@ constexpr uint64_t kDecayStageCount = 64;
 // With the headers and padding of its two records, and the markers that may follow.
 uint64_t get_wal_bytes(StageCost cost) { return cost.payload_bytes + 6 * base::kPageBytes; }
 
-// A running checkpoint or snapshot keeps a second copy of each row that changes. A stage with
+// A running scan keeps a second copy of each row that changes. A stage with
 // restored keys exists beside the received one.
 constexpr uint64_t kCopyCount = 2;
 
@@ -57,7 +57,7 @@ std::shared_ptr<void> StageAdmission::try_admit_stage(StageCost cost) {
 }
 
 uint64_t StageAdmission::add_padding(uint64_t row_bytes) const {
-  return add_chunk_padding(row_bytes, context_.get_options().snapshot_chunk_bytes);
+  return add_chunk_padding(row_bytes, context_.get_options().scan_chunk_bytes);
 }
 
 std::shared_ptr<void> StageAdmission::start_wait(std::string_view resource) {

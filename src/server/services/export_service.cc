@@ -28,7 +28,7 @@ struct UploadWriter {
   std::string encoded_parts;  // An UploadReply. Parsed, the parts of empty tables would add up.
   Status status;
 
-  Status write_chunk(const table::ShardSnapshot::Chunk& chunk) {
+  Status write_chunk(const table::ShardCursor::Chunk& chunk) {
     RETURN_IF_ERROR(shard_writer->finish_tables_before(chunk.table));
     RETURN_IF_ERROR(shard_writer->append_records(chunk.table, chunk.packed_rows.span()));
     if (!chunk.is_last) return {};

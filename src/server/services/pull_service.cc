@@ -214,7 +214,6 @@ class PullService::Pull final : public SweepTask, public std::enable_shared_from
   std::vector<Read> reads_;  // One for each slice.
   uint64_t reply_bytes_ = 0;
   base::Buffer values_;
-  std::atomic<size_t> next_read_index_ = 0;
   std::atomic<size_t> unfinished_count_ = 0;
 };
 

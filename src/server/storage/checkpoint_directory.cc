@@ -180,7 +180,7 @@ Status CheckpointDirectory::start_file(protocol::ShardId shard, protocol::LogPos
 }
 
 Status CheckpointDirectory::write_chunk(protocol::ShardId shard,
-                                        const table::ShardSnapshot::Chunk& chunk,
+                                        const table::ShardCursor::Chunk& chunk,
                                         RecordWriter& writer, bool keeps_spare) {
   const base::Buffer header = encode_struct(ChunkHeader{chunk.table, chunk.is_last});
   RETURN_IF_ERROR(writer.append_record(std::array{header, chunk.packed_rows}));

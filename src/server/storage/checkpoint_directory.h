@@ -40,13 +40,13 @@ class CheckpointDirectory {
   // corrupt.
   Result<LoadedCheckpoint> load_checkpoint(protocol::ShardId shard, table::ShardRows& rows);
 
-  // A base is written by start_checkpoint and then write_chunk for each chunk of a snapshot. The
+  // A base is written by start_checkpoint and then write_chunk for each chunk of a scan. The
   // last chunk durably replaces the shard's files. The previous base is kept only with keeps_spare.
   Status start_checkpoint(protocol::ShardId shard, protocol::LogPosition position,
                           RecordWriter& writer);
   // The same for a delta. Requires that this object has loaded or written the shard's last file.
   Status start_delta(protocol::ShardId shard, protocol::LogPosition position, RecordWriter& writer);
-  Status write_chunk(protocol::ShardId shard, const table::ShardSnapshot::Chunk& chunk,
+  Status write_chunk(protocol::ShardId shard, const table::ShardCursor::Chunk& chunk,
                      RecordWriter& writer, bool keeps_spare = true);
 
   // Removes the shard's checkpoint, finished or not.

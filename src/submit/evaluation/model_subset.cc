@@ -183,7 +183,7 @@ Result<pb::ModelSettings> get_model_settings(const pb::JobSpec& spec, ModelVersi
   return settings;
 }
 
-Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+Result<ModelSubset> fetch_model_subset(const SubmitterOptions& options, const pb::JobReply& job,
                                        ModelVersion version, const pb::ModelSettings& settings,
                                        const KeySet& keys) {
   ModelSubset subset(keys, settings);
@@ -202,13 +202,13 @@ Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobR
   return subset;
 }
 
-Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+Result<ModelSubset> fetch_model_subset(const SubmitterOptions& options, const pb::JobReply& job,
                                        ModelVersion version, const KeySet& keys) {
   ASSIGN_OR_RETURN(const pb::ModelSettings settings, get_model_settings(job.spec(), version));
   return fetch_model_subset(options, job, version, settings, keys);
 }
 
-Result<ModelSubset> read_model_subset(const RunOptions& options, const pb::JobSpec& spec,
+Result<ModelSubset> read_model_subset(const SubmitterOptions& options, const pb::JobSpec& spec,
                                       const std::string& location, const KeySet& keys) {
   ASSIGN_OR_RETURN(const models::LoadUnits units,
                    models::LoadUnits::open(location, spec, {.stop_token = options.stop_token}));

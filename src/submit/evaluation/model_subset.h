@@ -3,7 +3,7 @@
 #include "models/scorer.h"
 #include "models/value_ranges.h"
 #include "submit/evaluation/key_set.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 // Reads the values that some rows need from a predictive model, without indexing all of it.
 namespace spotps::submit {
@@ -47,14 +47,14 @@ enum class ModelVersion {
 Result<pb::ModelSettings> get_model_settings(const pb::JobSpec& spec, ModelVersion version);
 
 // Both fetch the values of keys from the servers. job must already have reached that version.
-Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+Result<ModelSubset> fetch_model_subset(const SubmitterOptions& options, const pb::JobReply& job,
                                        ModelVersion version, const pb::ModelSettings& settings,
                                        const KeySet& keys);
-Result<ModelSubset> fetch_model_subset(const RunOptions& options, const pb::JobReply& job,
+Result<ModelSubset> fetch_model_subset(const SubmitterOptions& options, const pb::JobReply& job,
                                        ModelVersion version, const KeySet& keys);
 
 // Reads the values of keys from the files of the job's warm-start model, in one pass.
-Result<ModelSubset> read_model_subset(const RunOptions& options, const pb::JobSpec& spec,
+Result<ModelSubset> read_model_subset(const SubmitterOptions& options, const pb::JobSpec& spec,
                                       const std::string& location, const KeySet& keys);
 
 }  // namespace spotps::submit

@@ -117,8 +117,8 @@ std::string find_violated_limit(const QualityLimits& limits, const protocol::Jso
 
 class QualityGate {
  public:
-  QualityGate(const RunOptions& options, const pb::JobReply& job, const pb::Workload& workload,
-              const pb::JobStatus& status)
+  QualityGate(const SubmitterOptions& options, const pb::JobReply& job,
+              const pb::Workload& workload, const pb::JobStatus& status)
       : options_(options), job_(job), workload_(workload), status_(status), labels_(workload) {}
 
   Evaluation evaluate_custom_model() const {
@@ -447,7 +447,7 @@ class QualityGate {
                                    compute_entropy(totals.label_sum() / row_count));
   }
 
-  const RunOptions& options_;
+  const SubmitterOptions& options_;
   const pb::JobReply& job_;
   const pb::Workload& workload_;
   const pb::JobStatus& status_;
@@ -456,7 +456,7 @@ class QualityGate {
 
 }  // namespace
 
-Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobReply& job,
+Result<Evaluation> evaluate_model(const SubmitterOptions& options, const pb::JobReply& job,
                                   const pb::Workload& workload, const pb::JobStatus& status,
                                   ValidationPrefetch& prefetch) {
   // A job that was stopped early has not seen all of its input.

@@ -19,7 +19,7 @@ struct Evaluation {
 };
 
 // Decides whether the model of a sealed job may be published. An error decides nothing.
-Result<Evaluation> evaluate_model(const RunOptions& options, const pb::JobReply& job,
+Result<Evaluation> evaluate_model(const SubmitterOptions& options, const pb::JobReply& job,
                                   const pb::Workload& workload, const pb::JobStatus& status,
                                   ValidationPrefetch& prefetch);
 

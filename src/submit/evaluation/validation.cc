@@ -95,8 +95,9 @@ protocol::Json QualityMetrics::convert_to_json(const pb::InputSchema& schema) co
   return json;
 }
 
-Result<QualityMetrics> validate_model(const RunOptions& options, const pb::ModelSettings& settings,
-                                      const ModelSubset& model, const ValidationInput& input) {
+Result<QualityMetrics> validate_model(const SubmitterOptions& options,
+                                      const pb::ModelSettings& settings, const ModelSubset& model,
+                                      const ValidationInput& input) {
   const size_t label_count = data::count_labels(input.manifest.schema());
   QualityMetrics metrics(settings.kind(), label_count);
   const auto score_batch = [&](data::ExampleBatch batch, const std::vector<uint64_t>& indexes,
@@ -145,7 +146,7 @@ Result<QualityMetrics> validate_model(const RunOptions& options, const pb::Model
   return require_weight(std::move(metrics));
 }
 
-Result<QualityMetrics> validate_predictions(const RunOptions& options, pb::ModelKind kind,
+Result<QualityMetrics> validate_predictions(const SubmitterOptions& options, pb::ModelKind kind,
                                             const RowPredictions& rows,
                                             const ValidationInput& input) {
   struct Chunk {

@@ -38,13 +38,14 @@ class QualityMetrics {
 };
 
 // Scores every row of input. model has the values of input.keys.
-Result<QualityMetrics> validate_model(const RunOptions& options, const pb::ModelSettings& settings,
-                                      const ModelSubset& model, const ValidationInput& input);
+Result<QualityMetrics> validate_model(const SubmitterOptions& options,
+                                      const pb::ModelSettings& settings, const ModelSubset& model,
+                                      const ValidationInput& input);
 
 // The same with the predictions of workers. Requires that input has no initial_model.
 //
 // Both return kFailedPrecondition if workers have predicted other rows than those of input.
-Result<QualityMetrics> validate_predictions(const RunOptions& options, pb::ModelKind kind,
+Result<QualityMetrics> validate_predictions(const SubmitterOptions& options, pb::ModelKind kind,
                                             const RowPredictions& rows,
                                             const ValidationInput& input);
 

@@ -29,7 +29,7 @@ namespace {
 
 constexpr const char* kBucketDirectoryName = "converted-input";
 
-uint64_t hash_locations(const RunOptions& options, const pb::JobSpec& spec) {
+uint64_t hash_locations(const SubmitterOptions& options, const pb::JobSpec& spec) {
   uint64_t hash = protocol::get_original_job_id(spec);
   for (const std::string& location : options.validation_paths) {
     hash = base::hash_bytes(identify_location(location), hash);
@@ -59,7 +59,7 @@ std::vector<std::string> list_file_names(const pb::JobSpec& spec, const pb::Vali
 }
 
 // Prefers this machine's file. Returns kNotFound if the copy is lost.
-Result<std::string> locate_file(const RunOptions& options, const pb::JobSpec& spec,
+Result<std::string> locate_file(const SubmitterOptions& options, const pb::JobSpec& spec,
                                 const std::string& name) {
   const std::string path = object_store::join_location(options.scratch_directory, name);
   if (std::error_code error;
@@ -72,7 +72,7 @@ Result<std::string> locate_file(const RunOptions& options, const pb::JobSpec& sp
   return directory->locate_file(name);
 }
 
-Result<bool> has_all_files(const RunOptions& options, const pb::JobSpec& spec) {
+Result<bool> has_all_files(const SubmitterOptions& options, const pb::JobSpec& spec) {
   for (const std::string& name : list_file_names(spec, spec.submission().validation())) {
     const Status status = locate_file(options, spec, name).status();
     if (status.code() == ErrorCode::kNotFound) return false;
@@ -93,7 +93,7 @@ struct WrittenFile {
 };
 
 // A rows_hash of 0 selects the hash of the file.
-Result<WrittenFile> write_file(const RunOptions& options, const pb::JobSpec& spec,
+Result<WrittenFile> write_file(const SubmitterOptions& options, const pb::JobSpec& spec,
                                const pb::Manifest& manifest, uint64_t rows_hash = 0) {
   base::FileSystem& file_system = base::get_posix_file_system();
   const std::string& directory = options.scratch_directory;
@@ -120,7 +120,8 @@ std::set<std::string> list_features(const pb::InputSchema& schema) {
 }
 
 // Reads locations as `predict` does for the model with this schema.
-Result<pb::Manifest> make_init_model_manifest(const RunOptions& options, const pb::JobSpec& spec,
+Result<pb::Manifest> make_init_model_manifest(const SubmitterOptions& options,
+                                              const pb::JobSpec& spec,
                                               const pb::InputSchema& schema,
                                               const std::vector<std::string>& locations) {
   return models::make_model_manifest(schema,
@@ -133,7 +134,7 @@ Result<pb::Manifest> make_init_model_manifest(const RunOptions& options, const p
 }
 
 // Returns the schema of the warm-start model if it has features that the job drops.
-Result<std::optional<pb::InputSchema>> find_wider_schema(const RunOptions& options,
+Result<std::optional<pb::InputSchema>> find_wider_schema(const SubmitterOptions& options,
                                                          const pb::JobSpec& spec,
                                                          const pb::InputSchema& job_schema) {
   if (!has_warm_start(spec)) return std::optional<pb::InputSchema>();
@@ -147,7 +148,7 @@ Result<std::optional<pb::InputSchema>> find_wider_schema(const RunOptions& optio
 
 // Returns the rows_hash of a copy that can be made after the submission, or else 0. Readers verify
 // the versions, so these identify the rows.
-uint64_t hash_deferred_rows(const RunOptions& options, const pb::JobSpec& spec,
+uint64_t hash_deferred_rows(const SubmitterOptions& options, const pb::JobSpec& spec,
                             const pb::Manifest& manifest) {
   constexpr uint64_t kMinRowCount = 500'000;  // Their copy takes about a second.
   if (spec.model() != "dcn" || manifest.files().empty() || !is_seekable(manifest) ||
@@ -165,7 +166,7 @@ uint64_t hash_deferred_rows(const RunOptions& options, const pb::JobSpec& spec,
 }
 
 // Returns the value of init_model_rows_hash. It is also 0 if --validation lacks a dropped feature.
-Result<uint64_t> write_init_model_file(const RunOptions& options, const pb::JobSpec& spec,
+Result<uint64_t> write_init_model_file(const SubmitterOptions& options, const pb::JobSpec& spec,
                                        const pb::InputSchema& job_schema, uint64_t row_count,
                                        bool has_changed_files) {
   ASSIGN_OR_RETURN(const auto schema, find_wider_schema(options, spec, job_schema));
@@ -188,7 +189,7 @@ Result<uint64_t> write_init_model_file(const RunOptions& options, const pb::JobS
 }
 
 // Returns whether --validation still has the files of the copy that release 0.4.0 has left at path.
-bool has_files_of_earlier_copy(const RunOptions& options, const pb::JobSpec& spec,
+bool has_files_of_earlier_copy(const SubmitterOptions& options, const pb::JobSpec& spec,
                                const std::string& path) {
   const Result<std::string> listing = base::get_posix_file_system().read_file(path + ".listing");
   const Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
@@ -204,12 +205,12 @@ bool has_files_of_earlier_copy(const RunOptions& options, const pb::JobSpec& spe
 }
 
 // Returns an empty message without --validation.
-Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::ModelSettings& model,
-                                      const pb::JobSpec& spec) {
+Result<pb::ValidationCopy> write_copy(const SubmitterOptions& options,
+                                      const pb::ModelSettings& model, const pb::JobSpec& spec) {
   pb::ValidationCopy copy;
   if (options.validation_paths.empty()) return copy;
   copy.set_locations_hash(hash_locations(options, spec));
-  RunOptions source = options;
+  SubmitterOptions source = options;
   // Release 0.4.0 has left this copy of the rows at the submission.
   const std::string earlier_copy =
       fmt::format("{}/validation-{:016x}.spotps", options.scratch_directory, copy.locations_hash());
@@ -243,7 +244,7 @@ Result<pb::ValidationCopy> write_copy(const RunOptions& options, const pb::Model
   return copy;
 }
 
-Status copy_file(const RunOptions& options, const pb::InputFile& file,
+Status copy_file(const SubmitterOptions& options, const pb::InputFile& file,
                  const std::string& directory_location, const std::string& name) {
   constexpr uint64_t kBufferBytes = 4 << 20;
   ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
@@ -262,7 +263,7 @@ Status copy_file(const RunOptions& options, const pb::InputFile& file,
   return writer->finish_file("");
 }
 
-Status upload_copy(const RunOptions& options, const pb::JobSpec& spec,
+Status upload_copy(const SubmitterOptions& options, const pb::JobSpec& spec,
                    const pb::ValidationCopy& copy) {
   for (const std::string& name : list_file_names(spec, copy)) {
     const std::string path = options.scratch_directory + "/" + name;
@@ -274,7 +275,7 @@ Status upload_copy(const RunOptions& options, const pb::JobSpec& spec,
 }
 
 // Makes the copy unless it exists.
-Status attach_source_copy(const RunOptions& options, const std::string& directory,
+Status attach_source_copy(const SubmitterOptions& options, const std::string& directory,
                           const std::string& name, pb::InputFile& file) {
   const auto find_copy = [&]() -> Status {
     ASSIGN_OR_RETURN(const auto copies,
@@ -293,7 +294,7 @@ Status attach_source_copy(const RunOptions& options, const std::string& director
 
 // The units of a custom job divide the bytes of --validation. A copy of those bytes has the same
 // rows at the same positions, so a worker that may not read --output can use the originals.
-Status pin_source_files(const RunOptions& options, pb::Workload workload, pb::JobSpec& spec) {
+Status pin_source_files(const SubmitterOptions& options, pb::Workload workload, pb::JobSpec& spec) {
   pb::Manifest& manifest = *workload.mutable_validation_manifest();
   if (manifest.files().empty()) return {};
   const bool was_pinned = spec.submission().has_validation();
@@ -322,14 +323,14 @@ Status pin_source_files(const RunOptions& options, pb::Workload workload, pb::Jo
 
 }  // namespace
 
-std::string get_copy_directory(const RunOptions& options) {
+std::string get_copy_directory(const SubmitterOptions& options) {
   std::error_code error;
   return options.output_url.empty()
              ? std::filesystem::absolute(options.scratch_directory, error).string()
              : object_store::join_location(options.output_url, kBucketDirectoryName);
 }
 
-Status pin_validation_rows(const RunOptions& options, const pb::Workload& workload,
+Status pin_validation_rows(const SubmitterOptions& options, const pb::Workload& workload,
                            pb::JobSpec& spec) {
   if (!models::get_model(workload.model().kind()).is_predictive()) {
     // The workers score these rows, in clocks that only the planning can add.
@@ -367,7 +368,7 @@ Status pin_validation_rows(const RunOptions& options, const pb::Workload& worklo
   return {};
 }
 
-Status complete_validation_copy(const RunOptions& options, const pb::JobSpec& spec) {
+Status complete_validation_copy(const SubmitterOptions& options, const pb::JobSpec& spec) {
   const pb::ValidationCopy& copy = spec.submission().validation();
   ASSIGN_OR_RETURN(const bool is_complete, has_all_files(options, spec));
   if (is_complete || spec.model() != "dcn") return {};
@@ -379,8 +380,9 @@ Status complete_validation_copy(const RunOptions& options, const pb::JobSpec& sp
   return options.output_url.empty() ? Status() : upload_copy(options, spec, copy);
 }
 
-Result<pb::Manifest> open_validation_copy(const RunOptions& options, const pb::JobSpec& spec) {
-  RunOptions source = options;
+Result<pb::Manifest> open_validation_copy(const SubmitterOptions& options,
+                                          const pb::JobSpec& spec) {
+  SubmitterOptions source = options;
   if (const uint64_t rows_hash = spec.submission().validation().rows_hash(); rows_hash != 0) {
     ASSIGN_OR_RETURN(const std::string location,
                      locate_file(options, spec, get_file_name(spec, rows_hash)));
@@ -389,18 +391,18 @@ Result<pb::Manifest> open_validation_copy(const RunOptions& options, const pb::J
   return make_validation_manifest(source, spec);
 }
 
-Result<pb::Manifest> open_shared_validation_rows(const RunOptions& options,
+Result<pb::Manifest> open_shared_validation_rows(const SubmitterOptions& options,
                                                  const pb::JobSpec& spec) {
   if (std::ranges::all_of(options.validation_paths, object_store::is_url)) {
     Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
     if (manifest.ok() && is_seekable(*manifest)) return manifest;
   }
-  RunOptions source = options;
+  SubmitterOptions source = options;
   if (!options.output_url.empty()) source.scratch_directory.clear();
   return open_validation_copy(source, spec);
 }
 
-Result<std::optional<pb::Manifest>> open_init_model_copy(const RunOptions& options,
+Result<std::optional<pb::Manifest>> open_init_model_copy(const SubmitterOptions& options,
                                                          const pb::JobSpec& spec,
                                                          const std::string& model_location) {
   const uint64_t rows_hash = spec.submission().validation().init_model_rows_hash();
@@ -422,7 +424,7 @@ Status remove_validation_copy(const pb::JobSpec& spec) {
   return {};
 }
 
-bool compares_with_initial_model(const RunOptions& options, const pb::JobSpec& spec) {
+bool compares_with_initial_model(const SubmitterOptions& options, const pb::JobSpec& spec) {
   return has_warm_start(spec) && !std::isinf(options.quality_limits.max_regression);
 }
 

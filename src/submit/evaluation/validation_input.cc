@@ -22,7 +22,7 @@ constexpr base::Duration kInitialLookupTimeout = 10s;
 
 using SubsetSource = absl::FunctionRef<Result<ModelSubset>(const ValidationInput&)>;
 
-Status collect_keys(const RunOptions& options, const pb::Manifest& manifest,
+Status collect_keys(const SubmitterOptions& options, const pb::Manifest& manifest,
                     KeyCollector& collector) {
   const auto add_batch = [&](const data::ExampleBatch& batch, bool&) {
     collector.add_keys(batch.keys);
@@ -31,7 +31,7 @@ Status collect_keys(const RunOptions& options, const pb::Manifest& manifest,
   return data::scan_rows<bool>(manifest, add_batch, check_interrupt).status();
 }
 
-Status add_initial_predictions(const RunOptions& options, const pb::Manifest& manifest,
+Status add_initial_predictions(const SubmitterOptions& options, const pb::Manifest& manifest,
                                const ModelSubset& model, ValidationInput& input) {
   using Chunk = std::vector<float>;
   const auto score_batch = [&](data::ExampleBatch batch, Chunk& chunk) {
@@ -51,7 +51,7 @@ Status add_initial_predictions(const RunOptions& options, const pb::Manifest& ma
 }
 
 // Replaces input.initial_model with its predictions.
-Status predict_with_initial_model(const RunOptions& options, ValidationInput& input) {
+Status predict_with_initial_model(const SubmitterOptions& options, ValidationInput& input) {
   const std::vector<float> preferred_predictions = std::exchange(input.initial_predictions, {});
   RETURN_IF_ERROR(add_initial_predictions(options, input.manifest, *input.initial_model, input));
   input.initial_model.reset();
@@ -64,7 +64,7 @@ Status predict_with_initial_model(const RunOptions& options, ValidationInput& in
 }
 
 // Reading and indexing the rows take most of a validation's time, and need no trained value.
-Status retain_rows(const RunOptions& options, ValidationInput& input) {
+Status retain_rows(const SubmitterOptions& options, ValidationInput& input) {
   constexpr uint64_t kFreeMemoryDivisor = 8;
   const uint64_t max_byte_count = base::measure_free_memory() / kFreeMemoryDivisor;
   const pb::Manifest& manifest = input.manifest;
@@ -92,7 +92,7 @@ Status retain_rows(const RunOptions& options, ValidationInput& input) {
 }
 
 // Also sets input.keys.
-Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
+Status add_initial_model(const SubmitterOptions& options, const pb::JobSpec& spec,
                          SubsetSource get_initial_values, KeyCollector collector,
                          ValidationInput& input) {
   ASSIGN_OR_RETURN(input.initial_model_location, locate_planned_init_model(options, spec));
@@ -106,7 +106,7 @@ Status add_initial_model(const RunOptions& options, const pb::JobSpec& spec,
   return {};
 }
 
-Result<ValidationInput> open_input(const RunOptions& options, const pb::JobSpec& spec) {
+Result<ValidationInput> open_input(const SubmitterOptions& options, const pb::JobSpec& spec) {
   if (const Status status = complete_validation_copy(options, spec); !status.ok()) {
     // The training may take long, and only its end would show the error.
     if (!options.stop_token.stop_requested())
@@ -121,7 +121,7 @@ Result<ValidationInput> open_input(const RunOptions& options, const pb::JobSpec&
   return input;
 }
 
-Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec& spec,
+Result<ValidationInput> make_input(const SubmitterOptions& options, const pb::JobSpec& spec,
                                    SubsetSource get_initial_values) {
   ASSIGN_OR_RETURN(ValidationInput input, open_input(options, spec));
   KeyCollector collector(spec.shard_count());
@@ -136,7 +136,8 @@ Result<ValidationInput> make_input(const RunOptions& options, const pb::JobSpec&
   return make_comparison_error(status);
 }
 
-Result<ModelSubset> fetch_initial_values(RunOptions options, uint64_t job_id, const KeySet& keys) {
+Result<ModelSubset> fetch_initial_values(SubmitterOptions options, uint64_t job_id,
+                                         const KeySet& keys) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   while (true) {
@@ -152,7 +153,7 @@ Result<ModelSubset> fetch_initial_values(RunOptions options, uint64_t job_id, co
 }
 
 // Clears needs_initial_rows as soon as the training may change the servers' rows.
-Result<ModelSubset> load_initial_values(const RunOptions& options, const pb::JobSpec& spec,
+Result<ModelSubset> load_initial_values(const SubmitterOptions& options, const pb::JobSpec& spec,
                                         const KeySet& keys, std::atomic<bool>& needs_initial_rows) {
   const Status status = get_model_settings(spec, ModelVersion::kInitial).status();
   Result<ModelSubset> values =
@@ -165,7 +166,8 @@ Result<ModelSubset> load_initial_values(const RunOptions& options, const pb::Job
 }
 
 // Returns the rows that the workers are to predict, or kNotFound if this process is to.
-Result<pb::Manifest> make_worker_manifest(const RunOptions& options, const pb::JobSpec& spec) {
+Result<pb::Manifest> make_worker_manifest(const SubmitterOptions& options,
+                                          const pb::JobSpec& spec) {
   // Fewer rows take this process no longer than the workers need to connect to the servers.
   constexpr uint64_t kMinRowCount = 100'000;
   constexpr uint64_t kMaxRowCount = uint64_t{1} << 30;
@@ -180,7 +182,7 @@ Result<pb::Manifest> make_worker_manifest(const RunOptions& options, const pb::J
 
 }  // namespace
 
-Status add_keys(const RunOptions& options, uint32_t shard_count, ValidationInput& input) {
+Status add_keys(const SubmitterOptions& options, uint32_t shard_count, ValidationInput& input) {
   if (input.keys.get_key_count() > 0) return {};
   KeyCollector collector(shard_count);
   RETURN_IF_ERROR(collect_keys(options, input.manifest, collector));
@@ -188,19 +190,20 @@ Status add_keys(const RunOptions& options, uint32_t shard_count, ValidationInput
   return {};
 }
 
-Result<ValidationInput> read_validation_input(const RunOptions& options, const pb::JobSpec& spec) {
+Result<ValidationInput> read_validation_input(const SubmitterOptions& options,
+                                              const pb::JobSpec& spec) {
   return make_input(options, spec, [&](const ValidationInput& input) {
     return read_model_subset(options, spec, input.initial_model_location, input.keys);
   });
 }
 
-ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobSpec& spec,
+ValidationPrefetch::ValidationPrefetch(const SubmitterOptions& options, const pb::JobSpec& spec,
                                        const pb::Workload& workload)
     : options_(options) {
   if (!models::get_model(workload.model().kind()).is_predictive()) return;
   if (compares_with_initial_model(options, spec)) {
     label_check_needs_initial_rows_ = true;
-    label_task_.emplace(options, [this, &spec, workload](const RunOptions& options) {
+    label_task_.emplace(options, [this, &spec, workload](const SubmitterOptions& options) {
       const absl::Cleanup allow_training = [this] { label_check_needs_initial_rows_ = false; };
       return measure_label_agreements(workload, spec.shard_count(), [&](const KeySet& keys) {
         return load_initial_values(options, spec, keys, label_check_needs_initial_rows_);
@@ -209,16 +212,16 @@ ValidationPrefetch::ValidationPrefetch(const RunOptions& options, const pb::JobS
   }
   if (options.validation_paths.empty()) return;
   needs_initial_rows_ = compares_with_initial_model(options, spec);
-  task_.emplace(options, [this, &spec](const RunOptions& options) {
+  task_.emplace(options, [this, &spec](const SubmitterOptions& options) {
     const absl::Cleanup allow_training = [this] { needs_initial_rows_ = false; };
     return prepare_input(options, spec);
   });
 }
 
-Result<ValidationInput> ValidationPrefetch::prepare_input(const RunOptions& options,
+Result<ValidationInput> ValidationPrefetch::prepare_input(const SubmitterOptions& options,
                                                           const pb::JobSpec& spec) {
   if (const Result<pb::Manifest> rows = make_worker_manifest(options, spec); rows.ok()) {
-    prediction_task_.emplace(options_, [&spec, rows = *rows](const RunOptions& options) {
+    prediction_task_.emplace(options_, [&spec, rows = *rows](const SubmitterOptions& options) {
       return collect_predictions(options, spec, ModelVersion::kSealed, rows);
     });
     if (!compares_with_initial_model(options, spec)) return open_input(options, spec);

@@ -32,10 +32,11 @@ struct ValidationInput {
 };
 
 // Reads the pinned rows of --validation, which spec must have, and the warm-start model's files.
-Result<ValidationInput> read_validation_input(const RunOptions& options, const pb::JobSpec& spec);
+Result<ValidationInput> read_validation_input(const SubmitterOptions& options,
+                                              const pb::JobSpec& spec);
 
 // Sets input.keys, unless it has them.
-Status add_keys(const RunOptions& options, uint32_t shard_count, ValidationInput& input);
+Status add_keys(const SubmitterOptions& options, uint32_t shard_count, ValidationInput& input);
 
 // Prepares the ValidationInput of a submitted job in the background. It fetches the warm start's
 // values from the servers, between the load and the training, and reads the model's files only if
@@ -45,7 +46,7 @@ Status add_keys(const RunOptions& options, uint32_t shard_count, ValidationInput
 class ValidationPrefetch {
  public:
   // Does nothing unless the job is predictive. spec must outlive it.
-  ValidationPrefetch(const RunOptions& options, const pb::JobSpec& spec,
+  ValidationPrefetch(const SubmitterOptions& options, const pb::JobSpec& spec,
                      const pb::Workload& workload);
 
   // Returns whether the training should wait.
@@ -62,9 +63,9 @@ class ValidationPrefetch {
   Result<std::vector<LabelAgreement>> take_label_agreements();
 
  private:
-  Result<ValidationInput> prepare_input(const RunOptions& options, const pb::JobSpec& spec);
+  Result<ValidationInput> prepare_input(const SubmitterOptions& options, const pb::JobSpec& spec);
 
-  const RunOptions options_;
+  const SubmitterOptions options_;
   std::atomic<bool> needs_initial_rows_ = false;
   std::atomic<bool> label_check_needs_initial_rows_ = false;
   std::optional<BackgroundTask<Result<RowPredictions>>> prediction_task_;  // task_ starts it.

@@ -49,7 +49,7 @@ Result<std::vector<data::StoredBatch>> read_chunk(const pb::ChunkReply& assignme
   return batches;
 }
 
-Status predict_chunk(const RunOptions& options, const pb::JobReply& job, ModelVersion version,
+Status predict_chunk(const SubmitterOptions& options, const pb::JobReply& job, ModelVersion version,
                      const pb::ChunkReply& assignment, int thread_count,
                      pb::PredictedChunk& chunk) {
   pb::ModelSettings settings;
@@ -85,7 +85,7 @@ Status predict_chunk(const RunOptions& options, const pb::JobReply& job, ModelVe
   return base::run_ordered_tasks(batches.size(), thread_count, predict_batch);
 }
 
-Status run_chunk_loop(const RunOptions& options, uint64_t job_id, ModelVersion version,
+Status run_chunk_loop(const SubmitterOptions& options, uint64_t job_id, ModelVersion version,
                       int thread_count) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
@@ -156,7 +156,7 @@ bool has_validating_workers(const pb::JobSpec& spec) {
   return spec.model() == "dcn" && spec.submission().has_validation();
 }
 
-Result<RowPredictions> collect_predictions(const RunOptions& options, const pb::JobSpec& spec,
+Result<RowPredictions> collect_predictions(const SubmitterOptions& options, const pb::JobSpec& spec,
                                            ModelVersion version, const pb::Manifest& manifest) {
   ASSIGN_OR_RETURN(const pb::ModelSettings settings, get_model_settings(spec, version));
   pb::ValidationTask task;
@@ -192,7 +192,7 @@ Result<RowPredictions> collect_predictions(const RunOptions& options, const pb::
   }
 }
 
-void predict_validation_chunks(RunOptions options, uint64_t job_id, ModelVersion version,
+void predict_validation_chunks(SubmitterOptions options, uint64_t job_id, ModelVersion version,
                                int thread_count) {
   options.outage_timeout = rpc::kReassignmentDeadline;
   const Status status = run_chunk_loop(options, job_id, version, thread_count);

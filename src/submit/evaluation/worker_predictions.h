@@ -24,12 +24,12 @@ bool has_validating_workers(const pb::JobSpec& spec);
 
 // Waits until the job has that version of the model, and the workers have predicted all rows.
 // Returns kUnavailable if no worker does.
-Result<RowPredictions> collect_predictions(const RunOptions& options, const pb::JobSpec& spec,
+Result<RowPredictions> collect_predictions(const SubmitterOptions& options, const pb::JobSpec& spec,
                                            ModelVersion version, const pb::Manifest& manifest);
 
 // The worker's side. Returns once the coordinator has no more chunks for that version, or after an
 // error. Uses only the cluster and the stop token of options.
-void predict_validation_chunks(RunOptions options, uint64_t job_id, ModelVersion version,
+void predict_validation_chunks(SubmitterOptions options, uint64_t job_id, ModelVersion version,
                                int thread_count);
 
 }  // namespace spotps::submit

@@ -19,7 +19,8 @@ void append_line(protocol::UnitId unit, protocol::AttemptId attempt_id, std::str
 }
 
 // The history of each of the job's snapshots starts with these lines.
-Result<std::string> read_restored_history(const RunOptions& options, const pb::JobSpec& spec) {
+Result<std::string> read_restored_history(const SubmitterOptions& options,
+                                          const pb::JobSpec& spec) {
   if (!spec.has_restore()) return std::string();
   const pb::Restore& restore = spec.restore();
   const SnapshotStore store(options);
@@ -92,9 +93,9 @@ Status HistoryChecker::check_units(bool must_be_complete) const {
                     unit_count_, partition_count_, clock_count_);
 }
 
-Result<std::string> fetch_commit_history(const RunOptions& options, client::OperatorClient& client,
-                                         const pb::JobSpec& spec, uint64_t unit_count,
-                                         bool must_be_complete) {
+Result<std::string> fetch_commit_history(const SubmitterOptions& options,
+                                         client::OperatorClient& client, const pb::JobSpec& spec,
+                                         uint64_t unit_count, bool must_be_complete) {
   HistoryChecker checker(spec);
   protocol::visit_restored_units(spec, 0, [&](protocol::UnitId unit) { checker.add_unit(unit); });
   ASSIGN_OR_RETURN(std::string text, read_restored_history(options, spec));

@@ -7,7 +7,7 @@
 #include "client/operator_client.h"
 #include "protocol/identifiers.h"
 #include "protocol/interval_set.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -40,9 +40,9 @@ class HistoryChecker {
 // Returns one line "partition, clock, attempt ID" for each of the job's first unit_count committed
 // units, in log order. Those of restored units come from a snapshot. Returns kDataLoss unless they
 // pass HistoryChecker.
-Result<std::string> fetch_commit_history(const RunOptions& options, client::OperatorClient& client,
-                                         const pb::JobSpec& spec, uint64_t unit_count,
-                                         bool must_be_complete);
+Result<std::string> fetch_commit_history(const SubmitterOptions& options,
+                                         client::OperatorClient& client, const pb::JobSpec& spec,
+                                         uint64_t unit_count, bool must_be_complete);
 
 // Returns clock * partition_count + partition of each line of fetch_commit_history, or kDataLoss.
 Result<protocol::IntervalSet> parse_commit_history(const pb::JobSpec& spec, std::string_view text);

@@ -38,7 +38,7 @@ using ShardParts = std::vector<pb::ModelPart>;
 // Thread-safe.
 class ShardExporter {
  public:
-  ShardExporter(const RunOptions& options, const pb::JobReply& job, ShardVersion version,
+  ShardExporter(const SubmitterOptions& options, const pb::JobReply& job, ShardVersion version,
                 object_store::Directory& directory, std::set<std::string>& servers_without_storage)
       : options_(options),
         job_(job),
@@ -77,7 +77,7 @@ class ShardExporter {
     }
     acquire_copy_slot();
     const absl::Cleanup release_slot = [this] { release_copy_slot(); };
-    return copy_snapshot(holder);
+    return copy_through_submitter(holder);
   }
 
  private:
@@ -150,12 +150,12 @@ class ShardExporter {
     }
   }
 
-  Result<ShardParts> copy_snapshot(ShardHolder& holder) const {
+  Result<ShardParts> copy_through_submitter(ShardHolder& holder) const {
     pb::Message request;
-    pb::SnapshotRequest& position = *request.mutable_snapshot_request();
+    pb::ShardCopyRequest& position = *request.mutable_shard_copy_request();
     position.set_shard(holder.shard);
     position.set_min_applied_index(holder.describe_shard().sealed_index());
-    if (is_snapshot_) position.set_job_snapshot_hash(job_.latest_snapshot().log_hash());
+    if (is_snapshot_) position.set_snapshot_hash(job_.latest_snapshot().log_hash());
     // Other machines require TLS, and the link to them limits the export.
     position.set_accepts_compression(!options_.cluster.credentials_directory.empty());
     const std::string name_suffix =
@@ -166,7 +166,7 @@ class ShardExporter {
     std::vector<uint64_t> byte_counts(job_.spec().tables_size());
     while (true) {
       ASSIGN_OR_RETURN(const client::ServerReply reply, fetch_chunk(holder, request));
-      const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
+      const pb::ShardCopyReply& chunk = reply.message.shard_copy_reply();
       if (!reply.payload.empty()) {
         RETURN_IF_ERROR(writer.finish_tables_before(chunk.table()));
         RETURN_IF_ERROR(writer.append_records(chunk.table(), reply.payload.span()));
@@ -177,22 +177,22 @@ class ShardExporter {
         ASSIGN_OR_RETURN(ShardParts parts, writer.finish());
         return accept_parts(std::move(parts), holder.shard);
       }
-      position.set_snapshot_id(chunk.snapshot_id());
+      position.set_copy_id(chunk.copy_id());
       position.set_chunk_index(position.chunk_index() + 1);
     }
   }
 
   Result<client::ServerReply> fetch_chunk(ShardHolder& holder, const pb::Message& request) const {
     ASSIGN_OR_RETURN(client::ServerReply reply,
-                     holder.call_server(request, pb::Message::kSnapshotReply));
-    const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
-    const pb::SnapshotRequest& position = request.snapshot_request();
+                     holder.call_server(request, pb::Message::kShardCopyReply));
+    const pb::ShardCopyReply& chunk = reply.message.shard_copy_reply();
+    const pb::ShardCopyRequest& position = request.shard_copy_request();
     if (!chunk.available() || chunk.applied_index() < position.min_applied_index() ||
-        (position.chunk_index() > 0 && chunk.snapshot_id() != position.snapshot_id())) {
+        (position.chunk_index() > 0 && chunk.copy_id() != position.copy_id())) {
       return holder.report_failure(
-          fmt::format("it has no snapshot at log index {}", position.min_applied_index()));
+          fmt::format("it has no copy at log index {}", position.min_applied_index()));
     }
-    if (is_snapshot_ ? chunk.applied_hash() != position.job_snapshot_hash()
+    if (is_snapshot_ ? chunk.applied_hash() != position.snapshot_hash()
                      : chunk.sealed_hash() != job_.sealed_hash()) {
       return holder.report_failure("its rows come from a log that etcd no longer holds");
     }
@@ -205,7 +205,7 @@ class ShardExporter {
 
   // Returns false if the payload is malformed.
   bool decompress_payload(client::ServerReply& reply) const {
-    const pb::SnapshotReply& chunk = reply.message.snapshot_reply();
+    const pb::ShardCopyReply& chunk = reply.message.shard_copy_reply();
     if (!chunk.is_compressed()) return true;
     if (std::cmp_greater_equal(chunk.table(), job_.spec().tables_size())) return false;
     const auto records = table::decompress_records(
@@ -218,7 +218,7 @@ class ShardExporter {
     return table::get_part_record_bytes(job_.spec().tables(static_cast<int>(table)));
   }
 
-  bool is_complete(const pb::SnapshotReply& last_chunk,
+  bool is_complete(const pb::ShardCopyReply& last_chunk,
                    const std::vector<uint64_t>& byte_counts) const {
     if (last_chunk.row_counts_size() != job_.spec().tables_size()) return false;
     for (int table = 0; table < job_.spec().tables_size(); ++table) {
@@ -228,7 +228,7 @@ class ShardExporter {
     return true;
   }
 
-  const RunOptions& options_;
+  const SubmitterOptions& options_;
   const pb::JobReply& job_;
   const bool is_snapshot_;
   object_store::Directory& directory_;
@@ -249,7 +249,7 @@ void add_parts(const ShardParts& parts, std::vector<pb::ModelTable>& tables) {
   }
 }
 
-Result<std::vector<pb::ModelTable>> export_version(const RunOptions& options,
+Result<std::vector<pb::ModelTable>> export_version(const SubmitterOptions& options,
                                                    const pb::JobReply& job, ShardVersion version,
                                                    object_store::Directory& directory,
                                                    std::set<std::string>& servers_without_storage) {
@@ -271,7 +271,7 @@ Result<std::vector<pb::ModelTable>> export_version(const RunOptions& options,
 
 // Has server keep the scans of the job's snapshot, whose shards may have to wait for their turn.
 // Returns once a stop is requested.
-Status renew_scans(const RunOptions& options, const pb::JobReply& job,
+Status renew_scans(const SubmitterOptions& options, const pb::JobReply& job,
                    const pb::ShardMap::Server& server) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
@@ -292,7 +292,7 @@ Status renew_scans(const RunOptions& options, const pb::JobReply& job,
 
 }  // namespace
 
-Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
+Result<std::vector<pb::ModelTable>> export_shards(const SubmitterOptions& options,
                                                   const pb::JobReply& job,
                                                   object_store::Directory& directory) {
   std::set<std::string> servers_without_storage;
@@ -300,12 +300,12 @@ Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
 }
 
 Result<std::vector<pb::ModelTable>> export_snapshot_shards(
-    const RunOptions& options, const pb::JobReply& job, object_store::Directory& directory,
+    const SubmitterOptions& options, const pb::JobReply& job, object_store::Directory& directory,
     std::set<std::string>& servers_without_storage) {
   const auto& server_ids = job.latest_snapshot().request().server_ids();
   std::list<BackgroundTask<Status>> renewals;
   for (const protocol::ServerId server_id : std::set(server_ids.begin(), server_ids.end())) {
-    renewals.emplace_back(options, [&job, server_id](const RunOptions& options) {
+    renewals.emplace_back(options, [&job, server_id](const SubmitterOptions& options) {
       return renew_scans(options, job, job.shard_map().servers(server_id));
     });
   }

@@ -6,7 +6,7 @@
 
 #include "models/store/model.pb.h"
 #include "object_store/directory.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -16,7 +16,7 @@ namespace spotps::submit {
 //
 // Returns table::kValueNotFinite if a row is not finite, and kUnavailable if a shard cannot be read
 // for options.outage_timeout.
-Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
+Result<std::vector<pb::ModelTable>> export_shards(const SubmitterOptions& options,
                                                   const pb::JobReply& job,
                                                   object_store::Directory& directory);
 
@@ -26,7 +26,7 @@ Result<std::vector<pb::ModelTable>> export_shards(const RunOptions& options,
 // The shards of servers_without_storage, by address, pass through this process. A server that
 // cannot write to directory is added.
 Result<std::vector<pb::ModelTable>> export_snapshot_shards(
-    const RunOptions& options, const pb::JobReply& job, object_store::Directory& directory,
+    const SubmitterOptions& options, const pb::JobReply& job, object_store::Directory& directory,
     std::set<std::string>& servers_without_storage);
 
 }  // namespace spotps::submit

@@ -63,7 +63,7 @@ class ShardMatching {
 
 class HolderSelector {
  public:
-  HolderSelector(const RunOptions& options, const pb::JobReply& job, ShardVersion version)
+  HolderSelector(const SubmitterOptions& options, const pb::JobReply& job, ShardVersion version)
       : options_(options),
         job_(job),
         version_(version),
@@ -140,7 +140,7 @@ class HolderSelector {
     spdlog::warn("{}", error.message());
   }
 
-  const RunOptions& options_;
+  const SubmitterOptions& options_;
   const pb::JobReply& job_;
   const ShardVersion version_;
   const std::vector<protocol::ServerId> first_holder_ids_;
@@ -198,7 +198,7 @@ Status check_is_sealed(const pb::JobReply& job, uint64_t job_id) {
                     is_same_job ? client::get_phase_name(job.phase()) : "ended", job_id);
 }
 
-Status process_shards(const RunOptions& options, const pb::JobReply& job, int thread_count,
+Status process_shards(const SubmitterOptions& options, const pb::JobReply& job, int thread_count,
                       absl::FunctionRef<Status(ShardHolder&)> process, ShardVersion version) {
   // The first error interrupts the other threads, which may be waiting for a server.
   std::stop_source stop_source;

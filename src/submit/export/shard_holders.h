@@ -7,7 +7,7 @@
 
 #include "protocol/export.pb.h"
 #include "protocol/identifiers.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -42,7 +42,7 @@ Status check_is_sealed(const pb::JobReply& job, uint64_t job_id);
 // Calls process for every shard, on thread_count threads. After a holder's failure it is called
 // again with the next holder in the current shard map, for up to options.outage_timeout. Any other
 // error is returned at once.
-Status process_shards(const RunOptions& options, const pb::JobReply& job, int thread_count,
+Status process_shards(const SubmitterOptions& options, const pb::JobReply& job, int thread_count,
                       absl::FunctionRef<Status(ShardHolder&)> process,
                       ShardVersion version = ShardVersion::kSealed);
 

@@ -57,7 +57,7 @@ Status check_disk_space(const std::string& directory, uint64_t byte_count) {
                     space.free_bytes >> 20, byte_count >> 20);
 }
 
-Status write_copies(const RunOptions& options, const std::string& directory,
+Status write_copies(const SubmitterOptions& options, const std::string& directory,
                     const std::vector<int>& indexes, const pb::Manifest& manifest) {
   uint64_t byte_count = 0;
   for (const int index : indexes) byte_count += manifest.files(index).byte_count();
@@ -77,7 +77,7 @@ Status write_copies(const RunOptions& options, const std::string& directory,
 
 }  // namespace
 
-Result<bool> add_input_copies(const RunOptions& options, pb::Workload& workload) {
+Result<bool> add_input_copies(const SubmitterOptions& options, pb::Workload& workload) {
   const std::vector<int> indexes =
       data::list_files_to_copy(workload.manifest(), workload.layout().shuffle_block_size() > 0);
   if (indexes.empty()) return false;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "models/workload.pb.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 // The seekable copies of a job's long compressed files. See data/seekable_copy.h.
 namespace spotps::submit {
@@ -9,7 +9,7 @@ namespace spotps::submit {
 // Makes the copies in --output, unless they exist, and records them in workload. Returns whether
 // workload has changed. Fails only if it is interrupted: a job is correct without its copies, and
 // its workers report what is wrong with the input.
-Result<bool> add_input_copies(const RunOptions& options, pb::Workload& workload);
+Result<bool> add_input_copies(const SubmitterOptions& options, pb::Workload& workload);
 
 // Removes the copies in a bucket. The command removes local ones with its scratch directory.
 Status remove_input_copies(const pb::JobSpec& spec);

@@ -14,7 +14,7 @@ inline constexpr const char* kUncappedScaleRatioSetting = "uncapped-scale-ratio"
 void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings);
 
 // Sets each model option that options leaves unset to the value that the model was trained with.
-// The options of one run, such as --epochs and --order, are not inherited, and neither are the
+// The options of one job, such as --epochs and --order, are not inherited, and neither are the
 // legacy rates of a model without a table that blends updates. Also sets options.initial_model.
 Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& options);
 

@@ -12,7 +12,7 @@ constexpr double kMinInFlightFraction = 0.01;
 constexpr double kMaxInFlightFraction = 0.08;
 // Less than two planned units.
 constexpr double kMaxSequentialRowCount = 8192;
-// The default staleness bound of 3 then gives a window of a third of the job.
+// The default staleness bound of 3 then gives a clock window of a third of the job.
 constexpr double kClockFraction = 1.0 / 12;
 // The ramp starts, and the taper ends, at the limit divided by this, so that a larger job takes no
 // more push latencies.

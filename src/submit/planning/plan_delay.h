@@ -1,6 +1,6 @@
 #pragma once
 
-// The policy on delay: the limit on rows in flight, the size of a clock and the staleness window.
+// The policy on delay: the limit on rows in flight, the size of a clock and the clock window.
 
 #include "models/workload.pb.h"
 #include "submit/planning/plan_job.h"

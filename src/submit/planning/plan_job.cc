@@ -163,7 +163,7 @@ Result<pb::JobSpec> plan_job(const JobOptions& options, const std::string& scrat
 void adapt_to_warm_start(uint64_t initial_example_count, pb::JobSpec& spec) {
   spec.set_initial_example_count(initial_example_count);
   if (!spec.tables(0).blends_updates()) return;
-  // The earlier runs' examples count as committed.
+  // The earlier jobs' examples count as committed.
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
   const double unit_row_count = static_cast<double>(spec.estimated_example_count()) /
                                 static_cast<double>(spec.clock_count()) / spec.partition_count();

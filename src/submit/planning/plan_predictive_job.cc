@@ -7,7 +7,7 @@
 #include <set>
 
 #include "data/parallel_scan.h"
-#include "data/sample_windows.h"
+#include "data/sample_ranges.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/training/normalization.h"

@@ -21,13 +21,13 @@
 namespace spotps::submit {
 namespace {
 
-Status add_custom_validation(const RunOptions& options, pb::JobSpec& spec) {
+Status add_custom_validation(const SubmitterOptions& options, pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(pb::Manifest manifest, make_validation_manifest(options, spec));
   RETURN_IF_ERROR(check_validation_rows(manifest));
   return add_validation_clocks(std::move(manifest), spec);
 }
 
-Status add_warm_start(const RunOptions& options, pb::JobSpec& spec) {
+Status add_warm_start(const SubmitterOptions& options, pb::JobSpec& spec) {
   const std::string& model_directory = options.init_model_directory;
   ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, models::read_model_metadata(model_directory));
   RETURN_IF_ERROR(plan_warm_start(metadata, spec));
@@ -50,11 +50,12 @@ std::string describe_setting(const pb::JobSpec& spec, const std::string& name) {
 
 }  // namespace
 
-std::string get_validation_scratch_directory(const RunOptions& options) {
+std::string get_validation_scratch_directory(const SubmitterOptions& options) {
   return options.output_directory + "/converted-validation";
 }
 
-Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const pb::JobSpec& spec) {
+Result<pb::Manifest> make_validation_manifest(const SubmitterOptions& options,
+                                              const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   if (workload.model().kind() == pb::MODEL_INTEGER || !workload.has_manifest()) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -74,7 +75,7 @@ Result<pb::Manifest> make_validation_manifest(const RunOptions& options, const p
       get_validation_scratch_directory(options));
 }
 
-Result<pb::JobSpec> prepare_job(const RunOptions& options, pb::JobSpec spec) {
+Result<pb::JobSpec> prepare_job(const SubmitterOptions& options, pb::JobSpec spec) {
   RETURN_IF_ERROR(validate_quality_limits(options.quality_limits, spec));
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   if (!options.validation_paths.empty() &&

@@ -115,7 +115,7 @@ size_t find_first_final_row(const SampledRows& sample) {
 
 // The time that a model is for, which decides what is held out if there are no validation rows:
 // random rows, the final rows, or both.
-enum class Purpose { kWholePeriod, kFuture, kUnknown };
+enum class HoldoutStrategy { kWholePeriod, kFuture, kUnknown };
 
 class Search {
  public:
@@ -127,7 +127,8 @@ class Search {
         sample_(sample),
         examples_(sample.examples),
         defaults_(defaults) {
-    split_rows(defaults_.order == RowOrder::kTime ? Purpose::kUnknown : Purpose::kWholePeriod);
+    split_rows(defaults_.order == RowOrder::kTime ? HoldoutStrategy::kUnknown
+                                                  : HoldoutStrategy::kWholePeriod);
   }
 
   Hyperparameters run() {
@@ -166,7 +167,9 @@ class Search {
  private:
   bool has_validation() const { return examples_.get_row_count() > sample_.input_row_count; }
   // The final rows alone show only one moment of a changing input.
-  bool scores_forecasts() const { return purpose_ == Purpose::kFuture && !has_validation(); }
+  bool scores_forecasts() const {
+    return holdout_strategy_ == HoldoutStrategy::kFuture && !has_validation();
+  }
   bool is_budget_spent() const {
     // An fm search needs this many batches of trials, however large its sample is.
     constexpr size_t kMinFactorBatchCount = 11;
@@ -191,19 +194,20 @@ class Search {
                                        base::mix64(row / kBlockRowCount)));
   }
 
-  void split_rows(Purpose purpose) {
-    purpose_ = purpose;
+  void split_rows(HoldoutStrategy holdout_strategy) {
+    holdout_strategy_ = holdout_strategy;
     for (auto* rows : {&training_rows_, &held_out_rows_, &final_rows_}) rows->clear();
     row_folds_.clear();
     const size_t input_row_count = sample_.input_row_count;
     const size_t first_final_row = find_first_final_row(sample_);
-    const size_t divisor = purpose == Purpose::kUnknown ? kHeldOutDivisor : kHeldOutDivisor / 2;
+    const size_t divisor =
+        holdout_strategy == HoldoutStrategy::kUnknown ? kHeldOutDivisor : kHeldOutDivisor / 2;
     for (uint32_t row = 0; row < examples_.get_row_count(); ++row) {
       if (has_validation()) {
         (row < input_row_count ? training_rows_ : held_out_rows_).push_back(row);
-      } else if (purpose != Purpose::kWholePeriod && row >= first_final_row) {
+      } else if (holdout_strategy != HoldoutStrategy::kWholePeriod && row >= first_final_row) {
         final_rows_.push_back(row);
-      } else if (purpose == Purpose::kFuture) {
+      } else if (holdout_strategy == HoldoutStrategy::kFuture) {
         training_rows_.push_back(row);
       } else {
         row_folds_.push_back(hash_row(row) % divisor);
@@ -218,7 +222,7 @@ class Search {
   // A cooldown would discount the newest rows, which set the predicted click rate.
   void target_future(Hyperparameters& best) {
     best.cooldown_row_count = 0;
-    split_rows(Purpose::kFuture);
+    split_rows(HoldoutStrategy::kFuture);
   }
 
   void search_weights(Hyperparameters& best) {
@@ -284,8 +288,8 @@ class Search {
   // The other order's gain counts less for an input that is larger than the sample, whose last
   // steps are shorter. If time order is the better one for the final rows, the input drifts.
   void search_order(Hyperparameters& best) {
-    const bool is_open =
-        options_.order != RowOrder::kShuffle && (has_validation() || purpose_ == Purpose::kUnknown);
+    const bool is_open = options_.order != RowOrder::kShuffle &&
+                         (has_validation() || holdout_strategy_ == HoldoutStrategy::kUnknown);
     if (!is_open || is_order_decided_ || is_budget_spent()) return;
     // The cooldown hides the order's effect, so it must span only the job's share of the input.
     const float cooldown_row_count = best.cooldown_row_count;
@@ -302,7 +306,7 @@ class Search {
     const double gain = trials[0].loss - trials[1].loss;
     const double final_gain = trials[0].final_loss - trials[1].final_loss;
     best = trials[0].parameters;
-    const auto is_clear = [](double difference, double loss) {
+    const auto is_significant = [](double difference, double loss) {
       return difference > kPriorStrength + kOrderMargin * loss;
     };
     // All training rows count here, so this finds a drift that the final rows hide by chance. The
@@ -310,15 +314,16 @@ class Search {
     const bool is_linear = best.factor_learning_rate == 0;
     has_similar_neighbors_ |=
         is_linear && best.order == RowOrder::kTime &&
-        is_clear(trials[1].progressive_loss - trials[0].progressive_loss, trials[0].loss);
-    const bool is_drifting =
-        best.order == RowOrder::kTime && (has_similar_neighbors_ || model_.has_real_labels()) &&
-        (is_clear(-gain, trials[0].loss) || is_clear(-final_gain, trials[0].final_loss));
+        is_significant(trials[1].progressive_loss - trials[0].progressive_loss, trials[0].loss);
+    const bool is_drifting = best.order == RowOrder::kTime &&
+                             (has_similar_neighbors_ || model_.has_real_labels()) &&
+                             (is_significant(-gain, trials[0].loss) ||
+                              is_significant(-final_gain, trials[0].final_loss));
     if (!options_.order && final_gain >= 0 &&
-        is_clear(gain / std::sqrt(get_size_ratio()), trials[1].loss)) {
+        is_significant(gain / std::sqrt(get_size_ratio()), trials[1].loss)) {
       best = trials[1].parameters;
       is_order_decided_ = true;
-      split_rows(Purpose::kWholePeriod);
+      split_rows(HoldoutStrategy::kWholePeriod);
     } else if (is_drifting) {
       is_order_decided_ = true;
       target_future(best);
@@ -458,7 +463,7 @@ class Search {
   const Hyperparameters defaults_;
   bool is_order_decided_ = false;
   bool has_similar_neighbors_ = false;
-  Purpose purpose_ = Purpose::kUnknown;
+  HoldoutStrategy holdout_strategy_ = HoldoutStrategy::kUnknown;
   std::vector<uint32_t> training_rows_;
   std::vector<uint32_t> held_out_rows_;
   std::vector<uint32_t> final_rows_;  // Also held out.

@@ -326,7 +326,7 @@ Result<bool> check_path_exists(const std::string& path) {
   return exists;
 }
 
-Result<std::unique_ptr<JobOutput>> JobOutput::open(const RunOptions& options) {
+Result<std::unique_ptr<JobOutput>> JobOutput::open(const SubmitterOptions& options) {
   const bool is_local = options.output_url.empty();
   const object_store::RetryPolicy retry{
       std::chrono::duration_cast<std::chrono::milliseconds>(options.outage_timeout),
@@ -346,14 +346,14 @@ Result<std::unique_ptr<JobOutput>> JobOutput::open(const RunOptions& options) {
   return output;
 }
 
-Result<bool> inspect_output(const RunOptions& options) {
+Result<bool> inspect_output(const SubmitterOptions& options) {
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
   ASSIGN_OR_RETURN(const bool has_model, output->has_model());
   if (!has_model) RETURN_IF_ERROR(output->check_is_writable());
   return has_model;
 }
 
-Status resolve_output(RunOptions& options) {
+Status resolve_output(SubmitterOptions& options) {
   RETURN_IF_ERROR(object_store::open_directory(options.output_directory).status());
   if (!object_store::is_s3_url(options.output_directory)) {
     if (options.work_directory.empty()) return {};

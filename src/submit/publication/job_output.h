@@ -5,7 +5,7 @@
 
 #include "models/store/model.pb.h"
 #include "object_store/directory.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -26,7 +26,7 @@ struct JobReports {
 class JobOutput {
  public:
   // Performs no I/O.
-  static Result<std::unique_ptr<JobOutput>> open(const RunOptions& options);
+  static Result<std::unique_ptr<JobOutput>> open(const SubmitterOptions& options);
 
   virtual ~JobOutput() = default;
 
@@ -66,10 +66,10 @@ Result<bool> check_path_exists(const std::string& path);
 
 // Returns whether the output holds a model, which implies commits.tsv and report.json. If it does
 // not, checks that one can be written.
-Result<bool> inspect_output(const RunOptions& options);
+Result<bool> inspect_output(const SubmitterOptions& options);
 
 // If options.output_directory is a URL, moves it to output_url and chooses the local directory. The
 // default depends only on the URL and its endpoint, so that the same command resumes a job.
-Status resolve_output(RunOptions& options);
+Status resolve_output(SubmitterOptions& options);
 
 }  // namespace spotps::submit

@@ -32,30 +32,32 @@ constexpr base::Duration kFinishTimeout = std::chrono::seconds(30);
 
 class ResultWriter {
  public:
-  ResultWriter(const RunOptions& options, client::OperatorClient& client, const pb::JobReply& job,
-               const pb::Workload& workload, JobOutput& output)
+  ResultWriter(const SubmitterOptions& options, client::OperatorClient& client,
+               const pb::JobReply& job, const pb::Workload& workload, JobOutput& output)
       : options_(options), client_(client), job_(job), workload_(workload), output_(output) {}
 
-  Status write_results(ValidationPrefetch& validation, RunMeasurements measurements) {
+  Status write_results(ValidationPrefetch& validation, JobMeasurements measurements) {
     const base::TimePoint export_start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(const pb::JobStatus status,
                      client_.fetch_status(false, options_.outage_timeout));
     if (const Status verdict = check_has_rows(status); !verdict.ok()) return fail_job(verdict);
 
-    BackgroundTask<Result<Evaluation>> evaluation_task(options_, [&](const RunOptions& options) {
-      Result<Evaluation> evaluation = evaluate_model(options, job_, workload_, status, validation);
-      measurements.evaluation_seconds = get_seconds_since(export_start_time);
-      return evaluation;
-    });
+    BackgroundTask<Result<Evaluation>> evaluation_task(
+        options_, [&](const SubmitterOptions& options) {
+          Result<Evaluation> evaluation =
+              evaluate_model(options, job_, workload_, status, validation);
+          measurements.evaluation_seconds = get_seconds_since(export_start_time);
+          return evaluation;
+        });
     BackgroundTask<Result<std::string>> history_task(
-        options_, [&](const RunOptions& options) -> Result<std::string> {
+        options_, [&](const SubmitterOptions& options) -> Result<std::string> {
           ASSIGN_OR_RETURN(const auto client,
                            client::OperatorClient::create(options.cluster, options.stop_token));
           // A job that was sealed early has a reason, and its model is never published.
           return fetch_commit_history(options, *client, job_.spec(), status.committed_unit_count(),
                                       /*must_be_complete=*/status.failure_reason().empty());
         });
-    BackgroundTask<Status> input_task(options_, [&](const RunOptions& options) {
+    BackgroundTask<Status> input_task(options_, [&](const SubmitterOptions& options) {
       return check_input_before_publishing(options, job_.spec(), workload_);
     });
     ASSIGN_OR_RETURN(const pb::ModelMetadata metadata, write_parts(status));
@@ -132,7 +134,7 @@ class ResultWriter {
     return fail_job(make_error(kModelRejected, "{}. The rejected model is {}", reason, location));
   }
 
-  const RunOptions& options_;
+  const SubmitterOptions& options_;
   client::OperatorClient& client_;
   const pb::JobReply& job_;
   const pb::Workload& workload_;
@@ -141,23 +143,23 @@ class ResultWriter {
 
 }  // namespace
 
-Status write_job_results(const RunOptions& options, client::OperatorClient& client,
+Status write_job_results(const SubmitterOptions& options, client::OperatorClient& client,
                          const pb::JobReply& job, const pb::Workload& workload,
-                         ValidationPrefetch& validation, RunMeasurements measurements) {
+                         ValidationPrefetch& validation, JobMeasurements measurements) {
   const MountWatchdog watchdog(options);
   ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
   return ResultWriter(options, client, job, workload, *output)
       .write_results(validation, std::move(measurements));
 }
 
-Status check_owns_job(const RunOptions& options, const pb::JobSpec& spec) {
+Status check_owns_job(const SubmitterOptions& options, const pb::JobSpec& spec) {
   const uint64_t output_hash = spec.submission().output_hash();
   if (output_hash == 0 || output_hash == hash_output_location(options)) return {};
   return make_error(kOtherJobUnfinished, "a command with another --output has resumed job {}",
                     spec.job_id());
 }
 
-Status finish_job(const RunOptions& options, client::OperatorClient& client, uint64_t job_id,
+Status finish_job(const SubmitterOptions& options, client::OperatorClient& client, uint64_t job_id,
                   const std::string& failure_reason) {
   const base::Duration timeout = std::max(kFinishTimeout, options.outage_timeout);
   ASSIGN_OR_RETURN(const pb::JobReply job, client.fetch_job(job_id, timeout));

@@ -13,16 +13,16 @@ namespace spotps::submit {
 // If the quality gate rejects the model, it is kept under another name. Then, and if the job has no
 // rows or values that are not finite, the job is logged as failed and the reason is returned. After
 // any other error the job stays sealed.
-Status write_job_results(const RunOptions& options, client::OperatorClient& client,
+Status write_job_results(const SubmitterOptions& options, client::OperatorClient& client,
                          const pb::JobReply& job, const pb::Workload& workload,
-                         ValidationPrefetch& validation, RunMeasurements measurements);
+                         ValidationPrefetch& validation, JobMeasurements measurements);
 
 // Returns kOtherJobUnfinished if the log records another --output for the job of spec.
-Status check_owns_job(const RunOptions& options, const pb::JobSpec& spec);
+Status check_owns_job(const SubmitterOptions& options, const pb::JobSpec& spec);
 
 // If check_owns_job passes, has "exported" logged, or "failed" if failure_reason is not empty, and
 // calls remove_job_files. A failed job also loses its snapshots.
-Status finish_job(const RunOptions& options, client::OperatorClient& client, uint64_t job_id,
+Status finish_job(const SubmitterOptions& options, client::OperatorClient& client, uint64_t job_id,
                   const std::string& failure_reason);
 
 // Removes an ended job's file list and validation copy from its output. Ignores errors.

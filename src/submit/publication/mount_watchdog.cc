@@ -67,7 +67,7 @@ std::future<void> start_probe(Probe probe, const std::string& directory) {
   return completion;
 }
 
-void watch_mount(const std::stop_token& stop_token, Probe probe, const RunOptions& options) {
+void watch_mount(const std::stop_token& stop_token, Probe probe, const SubmitterOptions& options) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_condition;
@@ -111,7 +111,7 @@ void watch_mount(const std::stop_token& stop_token, Probe probe, const RunOption
 
 }  // namespace
 
-MountWatchdog::MountWatchdog(const RunOptions& options)
+MountWatchdog::MountWatchdog(const SubmitterOptions& options)
     : read_thread_(watch_mount, Probe::kRead, std::cref(options)),
       write_thread_(watch_mount, Probe::kWrite, std::cref(options)) {}
 

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -11,7 +11,7 @@ namespace spotps::submit {
 // during which base::file_progress_count has not changed.
 class MountWatchdog {
  public:
-  explicit MountWatchdog(const RunOptions& options);
+  explicit MountWatchdog(const SubmitterOptions& options);
 
  private:
   std::jthread read_thread_;

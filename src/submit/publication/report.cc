@@ -72,7 +72,7 @@ std::string format_training(const protocol::Json& report) {
 }  // namespace
 
 protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
-                           const RunMeasurements& measurements, const protocol::Json& validation) {
+                           const JobMeasurements& measurements, const protocol::Json& validation) {
   uint64_t row_count = 0;
   uint64_t parameter_count = 0;
   for (const pb::ModelTable& table : metadata.tables()) {

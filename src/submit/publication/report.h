@@ -11,7 +11,7 @@
 namespace spotps::submit {
 
 // What one call of run_job measured.
-struct RunMeasurements {
+struct JobMeasurements {
   uint64_t resumed_example_count = 0;  // Committed before the call.
   uint64_t restored_unit_count = 0;
   double wall_seconds = 0;
@@ -27,7 +27,7 @@ inline double get_seconds_since(base::TimePoint time) {
 
 // Returns the contents of report.json. validation is validate_model's result, or an empty object.
 protocol::Json make_report(const pb::JobStatus& status, const pb::ModelMetadata& metadata,
-                           const RunMeasurements& measurements, const protocol::Json& validation);
+                           const JobMeasurements& measurements, const protocol::Json& validation);
 
 // Returns the fields of report.json that describe the input's files and their order.
 protocol::Json make_input_report(const pb::Workload& workload);

@@ -67,7 +67,7 @@ Status check_file_is_unchanged(const pb::InputFile& file, uint64_t hashed_byte_c
   return data::check_local_file(file);
 }
 
-Status check_is_still_rowless(const pb::InputFile& file, const pb::Manifest& manifest) {
+Status check_is_still_empty(const pb::InputFile& file, const pb::Manifest& manifest) {
   ASSIGN_OR_RETURN(const auto current_files, list_remaining_files(file.location()));
   if (current_files.size() != 1 || identify_version(current_files[0]) == identify_version(file) ||
       !may_have_rows(current_files[0], manifest)) {
@@ -119,7 +119,7 @@ uint64_t hash_file_lists(const pb::Workload& workload) {
 
 }  // namespace
 
-Status record_input_files(const RunOptions& run, std::vector<pb::InputFile> listed_files,
+Status record_input_files(const SubmitterOptions& run, std::vector<pb::InputFile> listed_files,
                           pb::Workload& workload) {
   std::set<std::string> identities = identify_recorded_files(workload);
   const auto is_recorded = [&](const pb::InputFile& file) {
@@ -129,7 +129,7 @@ Status record_input_files(const RunOptions& run, std::vector<pb::InputFile> list
   if (!std::ranges::all_of(listed_files, is_recorded)) data::remove_duplicate_files(listed_files);
   for (const pb::InputFile& file : listed_files) {
     if (identities.insert(identify_location(file.location())).second) {
-      *workload.add_rowless_files() = file;
+      *workload.add_empty_files() = file;
     }
   }
   std::vector<pb::InputFile*> urls = list_mutable_files(workload, /*is_validation=*/false);
@@ -147,7 +147,7 @@ std::vector<const pb::InputFile*> list_recorded_files(const pb::Workload& worklo
   for (const pb::InputFile& file : workload.manifest().files()) {
     files.push_back(&data::get_source_file(file));
   }
-  for (const pb::InputFile& file : workload.rowless_files()) files.push_back(&file);
+  for (const pb::InputFile& file : workload.empty_files()) files.push_back(&file);
   return files;
 }
 
@@ -160,7 +160,7 @@ std::vector<pb::InputFile*> list_mutable_files(pb::Workload& workload, bool is_v
     files.push_back(file.has_source() ? file.mutable_source() : &file);
   }
   if (is_validation) return files;
-  for (pb::InputFile& file : *workload.mutable_rowless_files()) files.push_back(&file);
+  for (pb::InputFile& file : *workload.mutable_empty_files()) files.push_back(&file);
   return files;
 }
 
@@ -174,7 +174,7 @@ const pb::InputFile* find_new_file(const std::vector<pb::InputFile>& listed_file
   return new_file == listed_files.end() ? nullptr : &*new_file;
 }
 
-Result<uint64_t> check_recorded_files(const RunOptions& run, const pb::Workload& workload,
+Result<uint64_t> check_recorded_files(const SubmitterOptions& run, const pb::Workload& workload,
                                       bool was_verified) {
   const std::vector<const pb::InputFile*> files = list_recorded_files(workload);
   if (files.empty()) return uint64_t{0};
@@ -193,7 +193,7 @@ Result<uint64_t> check_recorded_files(const RunOptions& run, const pb::Workload&
     }
     const bool has_rows = std::cmp_less(index, workload.manifest().files_size());
     Status error = has_rows ? check_file_is_unchanged(file, hashed_byte_count, run.stop_token)
-                            : check_is_still_rowless(file, workload.manifest());
+                            : check_is_still_empty(file, workload.manifest());
     // Servers also answer 403 or 400 for a deleted file, and HTTP has no listing that could tell.
     const bool is_lost =
         error.code() == ErrorCode::kNotFound || is_expired_url(file.location(), error) ||
@@ -206,7 +206,7 @@ Result<uint64_t> check_recorded_files(const RunOptions& run, const pb::Workload&
   return lost_file_count.load();
 }
 
-Status check_input_before_publishing(const RunOptions& run, const pb::JobSpec& spec,
+Status check_input_before_publishing(const SubmitterOptions& run, const pb::JobSpec& spec,
                                      const pb::Workload& workload) {
   const Status error = check_recorded_files(run, workload, /*was_verified=*/true).status();
   if (error.ok()) return {};

@@ -7,7 +7,7 @@
 namespace spotps::submit {
 
 // Completes the record of a planned job. listed_files come from list_input.
-Status record_input_files(const RunOptions& run, std::vector<pb::InputFile> listed_files,
+Status record_input_files(const SubmitterOptions& run, std::vector<pb::InputFile> listed_files,
                           pb::Workload& workload);
 
 // Returns the files that --data named at the planning. Those of the manifest come first.
@@ -23,11 +23,11 @@ const pb::InputFile* find_new_file(const std::vector<pb::InputFile>& listed_file
 // Returns kFailedPrecondition if a recorded file has changed. Otherwise returns the number of files
 // with rows that are deleted or whose URLs have expired; the workers may have finished those. If
 // was_verified, this command has seen the job's input, and any refused HTTP URL counts among them.
-Result<uint64_t> check_recorded_files(const RunOptions& run, const pb::Workload& workload,
+Result<uint64_t> check_recorded_files(const SubmitterOptions& run, const pb::Workload& workload,
                                       bool was_verified = false);
 
 // As check_recorded_files, with advice for a job whose training has just ended.
-Status check_input_before_publishing(const RunOptions& run, const pb::JobSpec& spec,
+Status check_input_before_publishing(const SubmitterOptions& run, const pb::JobSpec& spec,
                                      const pb::Workload& workload);
 
 // Explains an error that leaves it unknown whether the input is still that of spec.

@@ -23,7 +23,7 @@ std::string get_move_key(const pb::InputFile& file) {
 }
 
 // Sets candidate's url_content_hash if the comparison needs it.
-Result<bool> has_same_contents(const RunOptions& run, pb::InputFile file,
+Result<bool> has_same_contents(const SubmitterOptions& run, pb::InputFile file,
                                pb::InputFile& candidate) {
   if (object_store::is_url(file.location()) != object_store::is_url(candidate.location())) {
     return false;
@@ -58,7 +58,7 @@ Result<std::vector<pb::InputFile>> list_locations(const std::vector<std::string>
 
 }  // namespace
 
-Result<bool> relocate_files(const RunOptions& run, const std::vector<std::string>& locations,
+Result<bool> relocate_files(const SubmitterOptions& run, const std::vector<std::string>& locations,
                             const std::vector<pb::InputFile*>& files) {
   std::set<std::string> recorded_locations;
   std::set<std::string> recorded_identities;

@@ -11,7 +11,7 @@ namespace spotps::submit {
 // Without run.job_id this only renews the queries of URLs, and returns kOtherJobUnfinished for a
 // URL that has no such successor. With it, a local file that is intact keeps its path, and the size
 // and version stand for the contents of a URL of which the job has no hash.
-Result<bool> relocate_files(const RunOptions& run, const std::vector<std::string>& locations,
+Result<bool> relocate_files(const SubmitterOptions& run, const std::vector<std::string>& locations,
                             const std::vector<pb::InputFile*>& files);
 
 }  // namespace spotps::submit

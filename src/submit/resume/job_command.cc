@@ -80,7 +80,7 @@ std::string mask_job_id(std::string location) {
   return location;
 }
 
-bool is_output_file(const std::string& file_location, const RunOptions& run) {
+bool is_output_file(const std::string& file_location, const SubmitterOptions& run) {
   const std::string location = mask_job_id(file_location);
   return std::ranges::any_of(kOutputFilePatterns, [&](const char* pattern) {
     const std::string_view prefix(pattern, std::strcspn(pattern, "*["));
@@ -102,7 +102,7 @@ bool is_output_file(const std::string& file_location, const RunOptions& run) {
 }
 
 // --output may be below location, which has files. A location that names such files selects them.
-void remove_output_files(const std::string& location, const RunOptions& run,
+void remove_output_files(const std::string& location, const SubmitterOptions& run,
                          std::vector<pb::InputFile>& files) {
   if (is_output_file(location, run) || is_output_file(normalize_location(location), run)) return;
   std::erase_if(files, [&](const pb::InputFile& file) {
@@ -168,14 +168,14 @@ Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& locat
   return files;
 }
 
-data::ListingFilter make_output_filter(const RunOptions& run) {
+data::ListingFilter make_output_filter(const SubmitterOptions& run) {
   return [run](const std::string& location, std::vector<pb::InputFile>& files) {
     remove_output_files(location, run, files);
   };
 }
 
 Result<std::vector<pb::InputFile>> list_input(const data::InputOptions& input,
-                                              const RunOptions& run) {
+                                              const SubmitterOptions& run) {
   std::vector<pb::InputFile> all_files;
   const data::Listings cache = input.listings ? *input.listings : data::Listings();
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
@@ -195,11 +195,11 @@ Result<std::vector<pb::InputFile>> list_input(const data::InputOptions& input,
   return all_files;
 }
 
-uint64_t hash_output_location(const RunOptions& run) {
+uint64_t hash_output_location(const SubmitterOptions& run) {
   return base::hash_bytes(normalize_location(run.get_output_location()));
 }
 
-uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run,
+uint64_t compute_command_fingerprint(const JobOptions& job, const SubmitterOptions& run,
                                      bool includes_output) {
   std::vector<std::string> locations = job.input.locations;
   if (includes_output) locations.push_back(run.get_output_location());

@@ -5,14 +5,14 @@
 
 #include "object_store/byte_source.h"
 #include "submit/planning/plan_job.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
 // What a `train` or `submit` command asks for.
 struct JobCommand {
   const JobOptions& job;
-  const RunOptions& run;
+  const SubmitterOptions& run;
   std::string scratch_directory;  // See plan_job.
   // The job's state is in --output, which is thus the job's own wherever it has been moved.
   bool is_job_in_output = false;
@@ -39,19 +39,19 @@ bool is_expired_url(const std::string& location, const Status& error);
 Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& location);
 
 // Returns a filter that omits the files that commands write in --output.
-data::ListingFilter make_output_filter(const RunOptions& run);
+data::ListingFilter make_output_filter(const SubmitterOptions& run);
 
 // Returns the files of all locations, without those of --output, and uses and fills
 // input.listings. A deleted location or an expired URL has none.
 Result<std::vector<pb::InputFile>> list_input(const data::InputOptions& input,
-                                              const RunOptions& run);
+                                              const SubmitterOptions& run);
 
 // Returns the value of Submission.output_hash.
-uint64_t hash_output_location(const RunOptions& run);
+uint64_t hash_output_location(const SubmitterOptions& run);
 
 // Returns the value of JobSpec.command_fingerprint. Before release 0.5.0 it included the output
 // even if the job was stored there.
-uint64_t compute_command_fingerprint(const JobOptions& job, const RunOptions& run,
+uint64_t compute_command_fingerprint(const JobOptions& job, const SubmitterOptions& run,
                                      bool includes_output = true);
 
 }  // namespace spotps::submit

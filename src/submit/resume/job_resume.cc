@@ -15,8 +15,8 @@
 #include "submit/planning/prepare_job.h"
 #include "submit/resume/input_check.h"
 #include "submit/resume/input_relocation.h"
+#include "submit/resume/job_without_fingerprint.h"
 #include "submit/resume/model_identity.h"
-#include "submit/resume/unmarked_job.h"
 #include "submit/resume/workload_recovery.h"
 #include "submit/training/init_model.h"
 
@@ -52,7 +52,7 @@ bool has_command_fingerprint(const JobCommand& command, const pb::JobSpec& spec)
              compute_command_fingerprint(command.job, command.run, !command.is_job_in_output);
 }
 
-Status check_same_init_model(const RunOptions& run, const pb::JobSpec& spec) {
+Status check_same_init_model(const SubmitterOptions& run, const pb::JobSpec& spec) {
   pb::JobSpec requested_spec;
   auto& settings = *requested_spec.mutable_settings() = spec.settings();
   if (run.init_model_directory.empty()) {
@@ -74,7 +74,7 @@ Status check_recorded_options(const JobCommand& command, const pb::JobSpec& spec
       !error.ok() && workload.manifest().has_schema()) {
     return {kOtherJobUnfinished, error.message()};
   }
-  const RunOptions& run = command.run;
+  const SubmitterOptions& run = command.run;
   if (!run.init_model_pattern.empty()) {
     return run.job_id != 0 ? Status() : make_other_command_error();
   }
@@ -85,22 +85,23 @@ Status check_recorded_options(const JobCommand& command, const pb::JobSpec& spec
 Result<pb::Workload> open_workload(const JobCommand& command, const pb::JobSpec& spec,
                                    bool is_sealed) {
   const bool is_named = command.run.job_id != 0;
-  const bool is_unmarked = spec.command_fingerprint() == 0;
+  const bool lacks_fingerprint = spec.command_fingerprint() == 0;
   const bool is_own_command = has_command_fingerprint(command, spec);
   if (!is_named && spec.submission().has_moved_input()) {
     return Status(kOtherJobUnfinished, "a command with --job-id has moved the job's input");
   }
-  if (!is_named && !is_unmarked && !is_own_command) return make_other_command_error();
+  if (!is_named && !lacks_fingerprint && !is_own_command) return make_other_command_error();
   ASSIGN_OR_RETURN(pb::Workload workload, recover_workload(command, spec, is_sealed));
   if (!is_own_command) RETURN_IF_ERROR(check_recorded_options(command, spec, workload));
-  if (is_unmarked && workload.has_manifest()) {
+  if (lacks_fingerprint && workload.has_manifest()) {
     RETURN_IF_ERROR(add_conversion_sources(command, *workload.mutable_manifest()));
   }
-  if (is_unmarked && !is_named) RETURN_IF_ERROR(check_unmarked_job_input(command, workload));
+  if (lacks_fingerprint && !is_named)
+    RETURN_IF_ERROR(check_input_without_fingerprint(command, workload));
   return workload;
 }
 
-Status check_current_init_model(RunOptions run, const pb::JobSpec& spec) {
+Status check_current_init_model(SubmitterOptions run, const pb::JobSpec& spec) {
   if (!run.init_model_pattern.empty()) {
     Status status = select_last_init_model(run);
     if (!status.ok() && status.code() != ErrorCode::kNotFound) return status;
@@ -110,7 +111,7 @@ Status check_current_init_model(RunOptions run, const pb::JobSpec& spec) {
 }
 
 // A built-in model's training does not depend on --validation. A custom job's units divide it.
-Status adopt_current_validation(const RunOptions& run, const pb::Workload& workload,
+Status adopt_current_validation(const SubmitterOptions& run, const pb::Workload& workload,
                                 pb::JobSpec& spec) {
   if (!workload.has_validation_manifest()) {
     spec.mutable_submission()->clear_validation();
@@ -169,7 +170,7 @@ Status check_job_input(const JobCommand& command, const pb::Workload& workload,
 
 Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec,
                                 const RevisionOptions& options) {
-  const RunOptions& run = command.run;
+  const SubmitterOptions& run = command.run;
   const bool is_sealed = options.is_sealed;
   if (run.job_id != 0 && run.job_id != spec.job_id() &&
       std::ranges::count(spec.restore().previous_job_ids(), run.job_id) == 0) {
@@ -239,7 +240,7 @@ Result<pb::JobSpec> plan_command(const JobCommand& command) {
   return spec;
 }
 
-Status check_may_start_job(const RunOptions& run) {
+Status check_may_start_job(const SubmitterOptions& run) {
   if (run.job_id == 0) return {};
   return make_error(ErrorCode::kNotFound,
                     "--job-id is {}, but no job is unfinished and --output has no model",

@@ -8,7 +8,7 @@ namespace spotps::submit {
 Result<pb::JobSpec> plan_command(const JobCommand& command);
 
 // Returns kNotFound if run has --job-id, which never starts a job.
-Status check_may_start_job(const RunOptions& run);
+Status check_may_start_job(const SubmitterOptions& run);
 
 // Returns stored_spec with command's --max-bad-rows, which may be higher, and with the present
 // locations of its files.

@@ -30,7 +30,7 @@ Result<pb::JobSpec> revise_converted_spec(const pb::JobSpec& requested_spec, pb:
 }
 
 // Plans the stored input as a new job with the same options, and takes all but its units.
-Status tune_update_rule(const RunOptions& run, pb::Workload& workload, pb::JobSpec& spec) {
+Status tune_update_rule(const SubmitterOptions& run, pb::Workload& workload, pb::JobSpec& spec) {
   JobOptions options;
   pb::ModelMetadata stored_options;
   *stored_options.mutable_job_settings() = spec.settings();
@@ -61,7 +61,7 @@ Status tune_update_rule(const RunOptions& run, pb::Workload& workload, pb::JobSp
 
 }  // namespace
 
-Result<pb::JobSpec> upgrade_spec(const RunOptions& options, const pb::JobSpec& legacy_spec,
+Result<pb::JobSpec> upgrade_spec(const SubmitterOptions& options, const pb::JobSpec& legacy_spec,
                                  const protocol::IntervalSet& committed_units, bool is_sealed) {
   spdlog::info("converting job {}, which an earlier release started", legacy_spec.job_id());
   return migration::convert_job_spec(legacy_spec, committed_units,
@@ -73,7 +73,7 @@ Result<pb::JobSpec> upgrade_spec(const RunOptions& options, const pb::JobSpec& l
                                      });
 }
 
-Result<pb::JobSpec> upgrade_resumed_spec(const RunOptions& options,
+Result<pb::JobSpec> upgrade_resumed_spec(const SubmitterOptions& options,
                                          const pb::JobSpec& requested_spec,
                                          client::OperatorClient& client, pb::JobReply& job) {
   const base::Duration timeout = options.outage_timeout;

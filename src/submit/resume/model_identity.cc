@@ -76,13 +76,13 @@ std::string compute_url_fingerprint(const std::vector<std::string>& locations,
 }
 
 // Returns {setting name, locations}. One option's URLs may expire while the other's are renewed.
-auto list_url_settings(const RunOptions& run) {
+auto list_url_settings(const SubmitterOptions& run) {
   return std::array{std::pair("data-url-fingerprints", &run.command_identity.input_locations),
                     std::pair("validation-url-fingerprints", &run.validation_paths)};
 }
 
 // Other queries that answer with the same contents are signatures of an unknown scheme.
-bool has_recorded_urls(const RunOptions& run, const Fingerprints& fingerprints) {
+bool has_recorded_urls(const SubmitterOptions& run, const Fingerprints& fingerprints) {
   return std::ranges::all_of(list_url_settings(run), [&](const auto& url_setting) {
     const auto& [name, locations] = url_setting;
     const std::vector<std::string> urls = select_urls_with_queries(*locations);
@@ -95,7 +95,7 @@ bool has_recorded_urls(const RunOptions& run, const Fingerprints& fingerprints) 
 }
 
 // A local file's time, unlike an ETag, can stay the same when its bytes change.
-Result<bool> has_recorded_input(const RunOptions& run, const Fingerprints& settings) {
+Result<bool> has_recorded_input(const SubmitterOptions& run, const Fingerprints& settings) {
   if (!settings.contains(kInputSetting)) return false;
   ASSIGN_OR_RETURN(const auto files,
                    list_input({.locations = run.command_identity.input_locations}, run));
@@ -112,7 +112,7 @@ Result<bool> has_recorded_input(const RunOptions& run, const Fingerprints& setti
              compute_url_fingerprint(urls, hash_readable_urls(urls, run.stop_token));
 }
 
-Fingerprints compute_input_fingerprints(const RunOptions& run,
+Fingerprints compute_input_fingerprints(const SubmitterOptions& run,
                                         const std::vector<pb::InputFile>& listed_files,
                                         const pb::Workload& workload) {
   UrlHashes recorded_hashes;
@@ -145,7 +145,7 @@ Fingerprints compute_input_fingerprints(const RunOptions& run,
   return fingerprints;
 }
 
-uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& run) {
+uint64_t compute_options_fingerprint(const JobOptions& job, const SubmitterOptions& run) {
   uint64_t hash = compute_command_fingerprint(job, run);
   for (const auto& [name, value] : describe_job_settings(job, {})) {
     hash = base::hash_bytes(value, base::hash_bytes(name, hash));
@@ -162,7 +162,8 @@ uint64_t compute_options_fingerprint(const JobOptions& job, const RunOptions& ru
 }
 
 // Returns why the model may be of another input than run's, or "".
-Result<std::string> describe_other_input(const RunOptions& run, const pb::ModelMetadata& metadata) {
+Result<std::string> describe_other_input(const SubmitterOptions& run,
+                                         const pb::ModelMetadata& metadata) {
   const CommandIdentity& identity = run.command_identity;
   const auto& settings = metadata.job_settings();
   if (!settings.contains(kWorkerCommandSetting)) {
@@ -187,7 +188,7 @@ Result<std::string> describe_other_input(const RunOptions& run, const pb::ModelM
 
 }  // namespace
 
-Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
+Result<CommandIdentity> identify_command(const JobOptions& job, const SubmitterOptions& run,
                                          const std::string& worker_command) {
   RETURN_IF_ERROR(validate_job_options(job).status());
   return CommandIdentity{.options_fingerprint = format_hash(compute_options_fingerprint(job, run)),
@@ -196,7 +197,7 @@ Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions
                          .input_locations = job.input.locations};
 }
 
-void record_input_fingerprints(const RunOptions& run,
+void record_input_fingerprints(const SubmitterOptions& run,
                                const std::vector<pb::InputFile>& listed_files,
                                const pb::Workload& workload, pb::JobSpec& spec) {
   const Fingerprints fingerprints = compute_input_fingerprints(run, listed_files, workload);
@@ -204,7 +205,7 @@ void record_input_fingerprints(const RunOptions& run,
                                                                   fingerprints.end());
 }
 
-void record_resume_fingerprints(const RunOptions& run,
+void record_resume_fingerprints(const SubmitterOptions& run,
                                 const std::vector<pb::InputFile>& listed_files,
                                 const pb::Workload& workload, pb::JobSpec& spec) {
   auto& recorded = *spec.mutable_submission()->mutable_input_fingerprints();
@@ -241,7 +242,7 @@ void store_model_identity(const CommandIdentity& identity, const pb::JobSpec& sp
   }
 }
 
-Status check_model_identity(const RunOptions& run, const pb::ModelMetadata& metadata,
+Status check_model_identity(const SubmitterOptions& run, const pb::ModelMetadata& metadata,
                             const std::string& model_location) {
   const auto& settings = metadata.job_settings();
   const auto make_refusal = [&](std::string_view reason, std::string_view alternative = "") {

@@ -12,18 +12,18 @@
 namespace spotps::submit {
 
 // Validates the options. Reads no input.
-Result<CommandIdentity> identify_command(const JobOptions& job, const RunOptions& run,
+Result<CommandIdentity> identify_command(const JobOptions& job, const SubmitterOptions& run,
                                          const std::string& worker_command);
 
 // Sets spec's input_fingerprints. listed_files come from list_input, and have no rows that workload
 // lacks. Reads the files and URLs of which workload has no hash.
-void record_input_fingerprints(const RunOptions& run,
+void record_input_fingerprints(const SubmitterOptions& run,
                                const std::vector<pb::InputFile>& listed_files,
                                const pb::Workload& workload, pb::JobSpec& spec);
 
 // Adds the fingerprints of what an admitted resume has listed, in place of an earlier resume's, so
 // that its repetition has the same exit status. listed_files may have rows that workload lacks.
-void record_resume_fingerprints(const RunOptions& run,
+void record_resume_fingerprints(const SubmitterOptions& run,
                                 const std::vector<pb::InputFile>& listed_files,
                                 const pb::Workload& workload, pb::JobSpec& spec);
 
@@ -37,7 +37,7 @@ void store_model_identity(const CommandIdentity& identity, const pb::JobSpec& sp
 // Returns kFailedPrecondition unless a command with run's options has published the model, from the
 // input that run names now, or from the job of run.job_id. Downloads URLs that have no version, or
 // whose queries are not the recorded ones.
-Status check_model_identity(const RunOptions& run, const pb::ModelMetadata& metadata,
+Status check_model_identity(const SubmitterOptions& run, const pb::ModelMetadata& metadata,
                             const std::string& model_location);
 
 }  // namespace spotps::submit

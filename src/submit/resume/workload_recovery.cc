@@ -85,7 +85,7 @@ Result<pb::InputFile> convert_file_again(const pb::Manifest& manifest, int file_
 
 Result<pb::Workload> plan_workload_again(const JobCommand& command, const pb::JobSpec& spec) {
   spdlog::info("the submitter's files of job {} are lost; making them again", spec.job_id());
-  RunOptions run = command.run;
+  SubmitterOptions run = command.run;
   if (!run.init_model_pattern.empty() && has_warm_start(spec)) {
     ASSIGN_OR_RETURN(run.init_model_directory, locate_planned_init_model(run, spec));
   }
@@ -147,7 +147,7 @@ Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::Job
   }
   RETURN_IF_ERROR(restore_file_list(spec, "data", has_same_hash(), new_workload.manifest(),
                                     *workload.mutable_manifest()));
-  *workload.mutable_rowless_files() = new_workload.rowless_files();
+  *workload.mutable_empty_files() = new_workload.empty_files();
   if (workload.has_validation_manifest()) {
     RETURN_IF_ERROR(restore_file_list(spec, "validation", has_same_hash(),
                                       new_workload.validation_manifest(),

@@ -59,8 +59,8 @@ std::string format_hash(std::string_view bytes) {
   return fmt::format("{:016x}", base::hash_bytes(bytes));
 }
 
-void record_settings(const JobOptions& job, const RunOptions& run, const pb::Workload& workload,
-                     pb::JobSpec& spec) {
+void record_settings(const JobOptions& job, const SubmitterOptions& run,
+                     const pb::Workload& workload, pb::JobSpec& spec) {
   const auto& recorded = spec.submission().input_fingerprints();
   std::string input;
   for (const auto& [name, value] : std::map(recorded.begin(), recorded.end())) input += value + ' ';
@@ -78,7 +78,7 @@ void record_settings(const JobOptions& job, const RunOptions& run, const pb::Wor
 
 }  // namespace
 
-Result<pb::JobSpec> plan_scoring_job(const JobOptions& job, const RunOptions& run,
+Result<pb::JobSpec> plan_scoring_job(const JobOptions& job, const SubmitterOptions& run,
                                      const std::string& part_directory) {
   ASSIGN_OR_RETURN(const models::ModelFiles files,
                    models::find_model_files(run.init_model_directory));

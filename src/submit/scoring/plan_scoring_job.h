@@ -1,14 +1,14 @@
 #pragma once
 
 #include "submit/planning/plan_job.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
 // Returns a job that loads the model of run.init_model_directory, and scores job.input with it. Of
 // job, it reads only input and server_count. Two such jobs have equal settings only if they write
 // the same lines from the same units.
-Result<pb::JobSpec> plan_scoring_job(const JobOptions& job, const RunOptions& run,
+Result<pb::JobSpec> plan_scoring_job(const JobOptions& job, const SubmitterOptions& run,
                                      const std::string& part_directory);
 
 }  // namespace spotps::submit

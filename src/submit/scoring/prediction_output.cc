@@ -24,7 +24,7 @@ protocol::Json describe_settings(const pb::JobSpec& spec) {
 
 }  // namespace
 
-Result<PredictionOutput> PredictionOutput::open(const RunOptions& options) {
+Result<PredictionOutput> PredictionOutput::open(const SubmitterOptions& options) {
   const object_store::RetryPolicy retry{
       std::chrono::duration_cast<std::chrono::milliseconds>(options.outage_timeout),
       options.stop_token};

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "object_store/directory.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -16,7 +16,7 @@ namespace spotps::submit {
 class PredictionOutput {
  public:
   // Performs no I/O.
-  static Result<PredictionOutput> open(const RunOptions& options);
+  static Result<PredictionOutput> open(const SubmitterOptions& options);
 
   std::string locate_predictions() const;
 
@@ -38,11 +38,11 @@ class PredictionOutput {
   void remove_parts() const;
 
  private:
-  explicit PredictionOutput(const RunOptions& options) : options_(options) {}
+  explicit PredictionOutput(const SubmitterOptions& options) : options_(options) {}
 
   bool is_local() const { return options_.output_url.empty(); }
 
-  const RunOptions& options_;
+  const SubmitterOptions& options_;
   std::string part_location_;
   std::unique_ptr<object_store::Directory> directory_;
   std::unique_ptr<object_store::Directory> part_directory_;

@@ -27,7 +27,7 @@ constexpr base::Duration kCleanupTimeout = std::chrono::seconds(5);
 
 class ScoringCommand {
  public:
-  ScoringCommand(const RunOptions& run, client::OperatorClient& client,
+  ScoringCommand(const SubmitterOptions& run, client::OperatorClient& client,
                  const PredictionOutput& output, pb::JobSpec spec)
       : run_(run), client_(client), output_(output), spec_(std::move(spec)) {}
 
@@ -134,7 +134,7 @@ class ScoringCommand {
                                  confirm_publication);
   }
 
-  const RunOptions& run_;
+  const SubmitterOptions& run_;
   client::OperatorClient& client_;
   const PredictionOutput& output_;
   const pb::JobSpec spec_;  // As this command has planned it.
@@ -142,7 +142,7 @@ class ScoringCommand {
 
 }  // namespace
 
-Status run_scoring_job(const JobOptions& job, RunOptions run, bool waits_in_queue) {
+Status run_scoring_job(const JobOptions& job, SubmitterOptions run, bool waits_in_queue) {
   std::optional<QueueTicket> ticket;
   if (waits_in_queue) ticket.emplace(run);
   run.on_status = [&](const pb::JobStatus&) { ticket.reset(); };

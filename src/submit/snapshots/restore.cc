@@ -21,7 +21,7 @@ bool is_corruption(const Status& error) {
          error.code() == ErrorCode::kFailedPrecondition;
 }
 
-Result<std::vector<SnapshotEntry>> list_complete_snapshots(const RunOptions& run) {
+Result<std::vector<SnapshotEntry>> list_complete_snapshots(const SubmitterOptions& run) {
   Result<std::vector<SnapshotEntry>> entries = SnapshotStore(run).list_snapshots();
   // A job without snapshots needs no permission to list its output.
   if (entries.status().code() == ErrorCode::kPermissionDenied && !run.restores_snapshot) {
@@ -33,7 +33,7 @@ Result<std::vector<SnapshotEntry>> list_complete_snapshots(const RunOptions& run
 }
 
 // A job that has ended without a submitter has left its snapshots.
-Result<bool> has_job_ended(const RunOptions& run, const pb::JobSpec& spec) {
+Result<bool> has_job_ended(const SubmitterOptions& run, const pb::JobSpec& spec) {
   if (run.cluster.coordinators.empty()) return false;  // `train` has no cluster yet.
   ASSIGN_OR_RETURN(const auto client, client::OperatorClient::create(run.cluster, run.stop_token));
   pb::Message request;
@@ -47,7 +47,7 @@ Result<bool> has_job_ended(const RunOptions& run, const pb::JobSpec& spec) {
   return job.ended_job_phase() != pb::PHASE_NO_JOB;
 }
 
-Status check_is_restorable(const RunOptions& run, const pb::JobSpec& spec,
+Status check_is_restorable(const SubmitterOptions& run, const pb::JobSpec& spec,
                            const pb::JobSpec* replaced_spec) {
   if (replaced_spec != nullptr &&
       protocol::get_original_job_id(*replaced_spec) != protocol::get_original_job_id(spec)) {
@@ -62,7 +62,7 @@ Status check_is_restorable(const RunOptions& run, const pb::JobSpec& spec,
 // restore must then give the model that a new job would.
 Result<pb::JobSpec> revise_snapshot_spec(const JobCommand& command, const pb::JobSpec& spec,
                                          const pb::JobSpec* replaced_spec) {
-  const RunOptions& run = command.run;
+  const SubmitterOptions& run = command.run;
   RETURN_IF_ERROR(check_is_restorable(run, spec, replaced_spec));
   const bool replaces_new_job =
       replaced_spec == nullptr && !run.restores_snapshot && run.job_id == 0;
@@ -142,7 +142,7 @@ Result<std::optional<pb::JobSpec>> plan_restore(const JobCommand& command,
 }
 
 Result<std::optional<pb::JobSpec>> plan_restore_on_cluster(const JobCommand& command) {
-  const RunOptions& run = command.run;
+  const SubmitterOptions& run = command.run;
   ASSIGN_OR_RETURN(const auto entries, list_complete_snapshots(run));
   if (entries.empty() && !run.restores_snapshot) return std::optional<pb::JobSpec>();
   ASSIGN_OR_RETURN(const auto client, client::OperatorClient::create(run.cluster, run.stop_token));

@@ -51,7 +51,7 @@ bool is_snapshot_of_job(const SnapshotEntry& entry, const pb::JobSpec& spec) {
          std::ranges::count(spec.restore().previous_job_ids(), entry.job_id) > 0;
 }
 
-SnapshotStore::SnapshotStore(const RunOptions& options)
+SnapshotStore::SnapshotStore(const SubmitterOptions& options)
     : is_local_(options.output_url.empty()),
       location_(object_store::join_location(resolve_links(options.get_output_location()),
                                             kSnapshotsName)),
@@ -147,12 +147,12 @@ void SnapshotStore::remove_snapshots(
   if (is_local_) ::rmdir(location_.c_str());  // It removes only an empty directory.
 }
 
-void remove_job_snapshots(const RunOptions& options, const pb::JobSpec& spec) {
+void remove_job_snapshots(const SubmitterOptions& options, const pb::JobSpec& spec) {
   SnapshotStore(options).remove_snapshots(
       [&](const SnapshotEntry& entry) { return is_snapshot_of_job(entry, spec); });
 }
 
-void remove_all_snapshots(const RunOptions& options) {
+void remove_all_snapshots(const SubmitterOptions& options) {
   SnapshotStore(options).remove_snapshots([](const SnapshotEntry&) { return true; });
 }
 

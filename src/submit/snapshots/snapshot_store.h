@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "object_store/retry_policy.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -32,7 +32,7 @@ bool is_snapshot_of_job(const SnapshotEntry& entry, const pb::JobSpec& spec);
 class SnapshotStore {
  public:
   // Performs no I/O.
-  explicit SnapshotStore(const RunOptions& options);
+  explicit SnapshotStore(const SubmitterOptions& options);
 
   const object_store::RetryPolicy& get_retry_policy() const { return retry_; }
   std::string locate_snapshot(const std::string& name) const;
@@ -63,9 +63,9 @@ class SnapshotStore {
 };
 
 // Removes the snapshots of a job that was cancelled or has failed.
-void remove_job_snapshots(const RunOptions& options, const pb::JobSpec& spec);
+void remove_job_snapshots(const SubmitterOptions& options, const pb::JobSpec& spec);
 
 // For an output with a model, to which no other job can publish.
-void remove_all_snapshots(const RunOptions& options);
+void remove_all_snapshots(const SubmitterOptions& options);
 
 }  // namespace spotps::submit

@@ -58,7 +58,8 @@ uint64_t count_part_bytes(const pb::ModelMetadata& metadata) {
 
 class SnapshotWriter {
  public:
-  SnapshotWriter(const RunOptions& options, const pb::JobSpec& spec, const pb::Workload& workload)
+  SnapshotWriter(const SubmitterOptions& options, const pb::JobSpec& spec,
+                 const pb::Workload& workload)
       : options_(options),
         output_options_(options),
         spec_(spec),
@@ -203,8 +204,8 @@ class SnapshotWriter {
     return {};
   }
 
-  RunOptions options_;
-  const RunOptions& output_options_;
+  SubmitterOptions options_;
+  const SubmitterOptions& output_options_;
   const pb::JobSpec& spec_;
   const pb::Workload& workload_;
   const SnapshotStore store_;
@@ -214,7 +215,7 @@ class SnapshotWriter {
 
 }  // namespace
 
-void write_snapshots(const RunOptions& options, const pb::JobSpec& spec,
+void write_snapshots(const SubmitterOptions& options, const pb::JobSpec& spec,
                      const pb::Workload& workload, base::Duration first_delay) {
   SnapshotWriter(options, spec, workload).write_periodically(first_delay);
 }

@@ -24,12 +24,12 @@ using models::kInitModelSetting;
 // A pattern may match models, or the output directories that hold them.
 constexpr std::array kManifestPaths = {"model.json", "model/model.json"};
 
-std::string locate_own_manifest(const RunOptions& options) {
+std::string locate_own_manifest(const SubmitterOptions& options) {
   return resolve_links(
       object_store::join_location(options.get_output_location(), kManifestPaths.back()));
 }
 
-bool matches_own_model(const RunOptions& options) {
+bool matches_own_model(const SubmitterOptions& options) {
   return std::ranges::any_of(kManifestPaths, [&](const char* path) {
     const std::string pattern =
         resolve_links(object_store::join_location(options.init_model_pattern, path));
@@ -39,14 +39,14 @@ bool matches_own_model(const RunOptions& options) {
 
 // A snapshot has not passed the quality gate, so a pattern must ask for it. One in the command's
 // own output already has a part of its input.
-bool is_excluded_snapshot(const RunOptions& options, const std::string& directory) {
+bool is_excluded_snapshot(const SubmitterOptions& options, const std::string& directory) {
   return is_snapshot_directory(directory) &&
          (options.init_model_pattern.find(std::string(kSnapshotsName) + "/") == std::string::npos ||
           resolve_links(directory).starts_with(SnapshotStore(options).locate_snapshot("")));
 }
 
 // Returns the matches in reverse name order.
-Result<std::vector<std::string>> list_published_models(const RunOptions& options) {
+Result<std::vector<std::string>> list_published_models(const SubmitterOptions& options) {
   const std::string own_manifest = locate_own_manifest(options);
   std::vector<std::string> models;
   for (const char* path : kManifestPaths) {
@@ -90,7 +90,7 @@ bool is_model_pattern(const std::string& location) {
 
 bool has_warm_start(const pb::JobSpec& spec) { return spec.settings().contains(kInitModelSetting); }
 
-Status select_last_init_model(RunOptions& options) {
+Status select_last_init_model(SubmitterOptions& options) {
   if (options.init_model_pattern.empty()) return {};
   ASSIGN_OR_RETURN(const std::vector<std::string> models, list_published_models(options));
   if (!models.empty()) {
@@ -108,13 +108,14 @@ Status select_last_init_model(RunOptions& options) {
   return {};
 }
 
-Result<bool> has_last_init_model(const RunOptions& options) {
+Result<bool> has_last_init_model(const SubmitterOptions& options) {
   if (options.init_model_pattern.empty()) return true;
   ASSIGN_OR_RETURN(const std::vector<std::string> models, list_published_models(options));
   return options.init_model_directory == (models.empty() ? "" : models.front());
 }
 
-Result<std::string> locate_planned_init_model(const RunOptions& options, const pb::JobSpec& spec) {
+Result<std::string> locate_planned_init_model(const SubmitterOptions& options,
+                                              const pb::JobSpec& spec) {
   std::vector<std::string> models = {options.init_model_directory};
   if (!options.init_model_pattern.empty()) {
     ASSIGN_OR_RETURN(models, list_published_models(options));

@@ -32,7 +32,7 @@ Status plan_warm_start(const pb::ModelMetadata& metadata, pb::JobSpec& spec) {
   return {};
 }
 
-Status load_warm_start(const RunOptions& options, const pb::JobSpec& spec) {
+Status load_warm_start(const SubmitterOptions& options, const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const std::string location, spec.has_restore()
                                                    ? models::get_load_location(spec)
                                                    : locate_planned_init_model(options, spec));

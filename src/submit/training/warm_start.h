@@ -1,7 +1,7 @@
 #pragma once
 
 #include "models/store/stored_model.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
@@ -11,6 +11,6 @@ Status plan_warm_start(const pb::ModelMetadata& metadata, pb::JobSpec& spec);
 
 // Runs the job's units of clock -1 in this process, alongside any worker that can read the model,
 // and returns when all are committed.
-Status load_warm_start(const RunOptions& options, const pb::JobSpec& spec);
+Status load_warm_start(const SubmitterOptions& options, const pb::JobSpec& spec);
 
 }  // namespace spotps::submit

@@ -123,7 +123,7 @@ def damage_stored_value(group, start_spotps, tmp_path, index, prefix):
     submitter.kill()
     term = get_status(group.address_list)["term"]
     active_index = group.addresses.index(get_status(group.address_list)["active_coordinator"])
-    group.kill(active_index)  # The next term's record is a batch after the snapshot.
+    group.kill(active_index)  # The next term's record is a batch after the base state.
     group.write_keys((active_index + 1) % 3)
     group.start(active_index)
     group.wait_for_voters()

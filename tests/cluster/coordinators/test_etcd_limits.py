@@ -39,7 +39,7 @@ def test_job_beyond_a_limit_is_refused(start_coordinator, start_spotps, tmp_path
     wait_until(lambda: (get_status(address) or {}).get("phase") == "running")
 
 
-# The first map of 512 shards has about 5 KB, and the job's last snapshot about 10 KB.
+# The first map of 512 shards has about 5 KB, and the job's last base state about 10 KB.
 @pytest.mark.parametrize("max_request_bytes, expected_exit_code", [(4000, 4), (8000, 0)])
 def test_job_with_a_large_shard_map_frees_the_cluster(start_coordinator, start_spotps, tmp_path,
                                                       max_request_bytes, expected_exit_code):

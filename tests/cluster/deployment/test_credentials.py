@@ -19,7 +19,7 @@ FRAME_MAGIC = 0x01535053
 HTTP_REQUEST = b"GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
 # Field numbers of Message in src/protocol/messages.proto.
 COMMIT_REQUEST, PULL_REQUEST, STAGE_REQUEST = 7, 9, 11
-WORKER_HELLO, SERVER_HELLO, SNAPSHOT_REQUEST, REPLICA_QUERY = 16, 18, 19, 21
+WORKER_HELLO, SERVER_HELLO, SHARD_COPY_REQUEST, REPLICA_QUERY = 16, 18, 19, 21
 STATUS_REQUEST, SUBMIT_REQUEST, HISTORY_REQUEST, CONTROL_REQUEST = 23, 25, 28, 40
 LOG_UPDATE, COORDINATOR_PING = 14, 32
 MEMBER_REFUSAL_TAG = b"\x8a\x01"  # MemberReport.refusal, field 17.
@@ -127,7 +127,7 @@ def test_server_port_checks_roles(cluster):
                "--credentials", cluster.credentials / "operator")
     for request_type, permitted_roles in [
             (PULL_REQUEST, ["worker", "operator"]), (STAGE_REQUEST, ["worker", "operator"]),
-            (SNAPSHOT_REQUEST, ["server", "operator"]), (REPLICA_QUERY, ["server", "operator"]),
+            (SHARD_COPY_REQUEST, ["server", "operator"]), (REPLICA_QUERY, ["server", "operator"]),
             (LOG_UPDATE, ["coordinator"])]:
         check_request_is_refused(cluster, address, request_type, permitted_roles)
 

@@ -122,10 +122,10 @@ def test_twenty_jobs_with_one_machine_down(cluster, tmp_path, criteo_text, expec
             # The pool of connections to etcd varies by a few, and a leak would add one per job.
             assert descriptor_count < initial_descriptor_count + 8, role
     stored = cluster.coordinators.run_etcdctl(indexes[0], "get", "--prefix", "spotps/")
-    assert stored["count"] == 2  # The snapshot and the tail.
-    snapshot_revision = stored["kvs"][0]["mod_revision"]
+    assert stored["count"] == 2  # The base state and the tail.
+    base_revision = stored["kvs"][0]["mod_revision"]
     assert not cluster.coordinators.run_etcdctl(indexes[0], "get", "spotps/base", "--rev",
-                                                snapshot_revision - 1), "history is not compacted"
+                                                base_revision - 1), "history is not compacted"
 
 
 def test_server_that_was_down_deletes_only_the_files_of_ended_jobs(cluster, tmp_path):

@@ -16,10 +16,10 @@ TEST(BottleneckTest, NamesSlowCommitsAndHungInputAmongWaitingWorkers) {
   usage.set_input_seconds(1);
   diagnose_bottleneck({.constraint = Constraint::kInput}, "", status);
   EXPECT_EQ(status.bottleneck(), "input");
-  diagnose_bottleneck({.constraint = Constraint::kWindow}, "", status);
+  diagnose_bottleneck({.constraint = Constraint::kClockWindow}, "", status);
   EXPECT_EQ(status.bottleneck(), "staleness");
   usage.set_commit_seconds(5);
-  diagnose_bottleneck({.constraint = Constraint::kWindow}, "", status);
+  diagnose_bottleneck({.constraint = Constraint::kClockWindow}, "", status);
   EXPECT_EQ(status.bottleneck(), "commit");
 }
 

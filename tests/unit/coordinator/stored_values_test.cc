@@ -13,12 +13,12 @@ namespace {
 
 constexpr uint64_t kWriteCount = 9;
 
-// A running job with a snapshot at batch 4, one history page and two batches.
+// A running job with a base state at batch 4, one history page and two batches.
 std::vector<etcd::KeyValue> make_entries(const StoreKeys& keys, bool has_checksums) {
   const auto serialize_value = [has_checksums](const google::protobuf::MessageLite& message) {
     return has_checksums ? etcd::serialize_with_checksum(message) : message.SerializeAsString();
   };
-  pb::JobSnapshot base;
+  pb::EncodedJobState base;
   base.set_log_index(4);
   base.set_log_hash(77);
   base.set_phase(pb::PHASE_RUNNING);

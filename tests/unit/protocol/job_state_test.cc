@@ -55,7 +55,7 @@ TEST(JobStateTest, AdvancesMinClockOverCompleteClocksOnly) {
   commit_unit(state, 1, 0, 1);
   commit_unit(state, 2, 1, 1);
   commit_unit(state, 3, 0, 0);
-  state = *JobState::restore(state.make_snapshot());
+  state = *JobState::restore(state.encode_state());
   EXPECT_EQ(state.get_min_clock(), 0);
   EXPECT_FALSE(state.is_committed({.clock = 0, .partition = 1}));
   commit_unit(state, 4, 1, 0);

@@ -82,9 +82,8 @@ TEST_P(QuantizedRowsTest, OnlyNanAndInfinityGiveARowThatIsNotFinite) {
   for (const float value : {0.0F, 1e-44F, 1e-38F, -kMaxQuantizedMagnitude, INFINITY, NAN}) {
     Values values(kQuantizedGroupSize + 2);
     values.back() = value;
-    EXPECT_EQ(is_quantized_row_finite(encode_values(values, 1).data(), GetParam(), values.size()),
-              std::isfinite(value))
-        << value;
+    const QuantizedRows format{values.size(), GetParam()};
+    EXPECT_EQ(format.are_rows_finite(encode_values(values, 1)), std::isfinite(value)) << value;
     EXPECT_EQ(std::isfinite(round_values(values).back()), std::isfinite(value)) << value;
   }
 }

@@ -65,11 +65,11 @@ TEST(RowLayoutTest, RowExpiresAfterIdleRunsAndKeepsItsState) {
   const RowLayout layout = make_row_layout(spec);
   const float first_row[] = {1.5F, 7};
   std::vector<std::byte> second_row(layout.row_bytes);
-  convert_row_for_next_run(first_layout, reinterpret_cast<const std::byte*>(first_row), layout,
+  convert_row_for_next_job(first_layout, reinterpret_cast<const std::byte*>(first_row), layout,
                            second_row.data());
   EXPECT_TRUE(is_row_exported(spec, layout, second_row.data()));
   std::vector<std::byte> third_row(layout.row_bytes);
-  convert_row_for_next_run(layout, second_row.data(), layout, third_row.data());
+  convert_row_for_next_job(layout, second_row.data(), layout, third_row.data());
   EXPECT_FALSE(is_row_exported(spec, layout, third_row.data()));
   EXPECT_EQ(std::memcmp(third_row.data(), first_row, first_layout.row_bytes), 0);
 }

@@ -11,7 +11,7 @@ using ::testing::HasSubstr;
 constexpr uint64_t kMaxUnitsInFlight = 4000;
 constexpr base::Duration kRunTime = 100ms;
 
-FleetOptions make_run_options(uint32_t worker_count) {
+FleetOptions make_submitter_options(uint32_t worker_count) {
   FleetOptions options{.worker_count = worker_count,
                        .partition_count = kMaxUnitsInFlight,
                        .get_unit_time = [](protocol::UnitId) { return 20ms; }};
@@ -30,7 +30,7 @@ double measure_efficiency(FleetSimulation& fleet, base::Duration duration) {
 }
 
 TEST(RunsTest, RunsFollowTheSpeedOfEachWorker) {
-  FleetSimulation fleet(make_run_options(24));
+  FleetSimulation fleet(make_submitter_options(24));
   constexpr std::array kSpeeds = {1, 4, 16};
   for (size_t index = 0; index < 24; ++index) fleet.get_worker(index).speed = kSpeeds[index % 3];
   EXPECT_GT(measure_efficiency(fleet, 10s), 0.95);
@@ -41,14 +41,14 @@ TEST(RunsTest, RunsFollowTheSpeedOfEachWorker) {
 }
 
 TEST(RunsTest, RunsShrinkSoThatAGrowingFleetStaysBusy) {
-  FleetSimulation fleet(make_run_options(8));
+  FleetSimulation fleet(make_submitter_options(8));
   EXPECT_GT(measure_efficiency(fleet, 5s), 0.95);
   for (int count = 8; count < 800; ++count) fleet.add_worker();
   EXPECT_GT(measure_efficiency(fleet, 1s), 0.9);
 }
 
 TEST(RunsTest, RunsStayWithinTheLimitOnUnitsInFlight) {
-  FleetOptions options = make_run_options(2);
+  FleetOptions options = make_submitter_options(2);
   options.scheduling.set_max_units_in_flight(22);
   options.server_delay = 500ms;
   options.scheduler.enable_backups = options.scheduler.enable_recalls = false;
@@ -64,7 +64,7 @@ TEST(RunsTest, RunsStayWithinTheLimitOnUnitsInFlight) {
 }
 
 TEST(RunsTest, PrefetchedRunsAreAShareOfTheLimitAlthoughExchangesAreLonger) {
-  FleetOptions options = make_run_options(12);
+  FleetOptions options = make_submitter_options(12);
   options.scheduling.set_max_pipeline_depth(1);
   options.scheduling.set_max_run_length(16);
   options.scheduling.set_max_units_in_flight(12 * 2 * 5);
@@ -93,7 +93,7 @@ TEST(RunsTest, PrefetchingWorkerGetsItsNextRunAtOnceUnlessItIsLate) {
 
 TEST(RunsTest, BadUnitInARunIsNamed) {
   for (const bool kills_worker : {false, true}) {
-    FleetSimulation fleet(make_run_options(4));
+    FleetSimulation fleet(make_submitter_options(4));
     fleet.on_computation = [&](FleetSimulation::Worker& worker, protocol::UnitId unit) {
       if (unit != protocol::UnitId{0, 503}) return;
       if (kills_worker) {
@@ -109,7 +109,7 @@ TEST(RunsTest, BadUnitInARunIsNamed) {
 }
 
 TEST(RunsTest, EveryUnitCommitsOnceUnderRevocationsAndSlowWorkers) {
-  FleetOptions options = make_run_options(32);
+  FleetOptions options = make_submitter_options(32);
   options.clock_count = 8;
   options.loss_probability = 0.01;
   FleetSimulation fleet(options);

@@ -191,7 +191,7 @@ TEST_F(ServerNodeTest, SegmentsRetainedByAStalledReplicaCauseOverload) {
   EXPECT_TRUE(last_report_.overloaded());
 }
 
-TEST_F(ServerNodeTest, SlicesOfAStalledReplicaLeaveMemoryForItsSnapshot) {
+TEST_F(ServerNodeTest, SlicesOfAStalledReplicaLeaveMemoryForItsCopy) {
   options_.measure_free_memory = [](bool) { return uint64_t{100} << 20; };
   start_server();
   commit_attempt(make_attempt());

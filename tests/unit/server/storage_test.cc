@@ -133,17 +133,17 @@ class CheckpointTest : public DirectoryTest {
   }
 
   static uint64_t compute_digest(const std::shared_ptr<table::ShardRows>& rows) {
-    table::ShardSnapshot snapshot(rows, size_t{1} << 20);
-    return table::ShardSnapshot::compute_digest(snapshot.read_chunk());
+    table::ShardCursor cursor(rows, size_t{1} << 20);
+    return table::ShardCursor::compute_digest(cursor.read_chunk());
   }
 
   void write_checkpoint(uint64_t row_count, protocol::LogPosition position,
                         bool is_finished = true) {
-    table::ShardSnapshot snapshot(make_rows(row_count), 6000);
+    table::ShardCursor cursor(make_rows(row_count), 6000);
     RecordWriter writer;
     ASSERT_TRUE(checkpoints_.start_checkpoint(3, position, writer).ok());
-    for (table::ShardSnapshot::Chunk chunk; !chunk.is_last;) {
-      chunk = snapshot.read_chunk();
+    for (table::ShardCursor::Chunk chunk; !chunk.is_last;) {
+      chunk = cursor.read_chunk();
       if (chunk.is_last && !is_finished) return;
       ASSERT_TRUE(checkpoints_.write_chunk(3, chunk, writer).ok());
     }
@@ -256,15 +256,15 @@ class DeltaTest : public CheckpointTest {
   void write_rows(table::ScanPurpose purpose, protocol::LogIndex index) {
     modify_rows(++last_value_);
     digests_[index] = compute_digest(rows_);
-    table::ShardSnapshot snapshot(rows_, size_t{128} << 10, table::RowFormat::kServer, purpose);
+    table::ShardCursor cursor(rows_, size_t{128} << 10, table::RowFormat::kServer, purpose);
     RecordWriter writer;
     ASSERT_TRUE((purpose == table::ScanPurpose::kBase
                      ? checkpoints_.start_checkpoint(3, {index, index}, writer)
                      : checkpoints_.start_delta(3, {index, index}, writer))
                     .ok());
-    for (table::ShardSnapshot::Chunk chunk; !chunk.is_last;) {
+    for (table::ShardCursor::Chunk chunk; !chunk.is_last;) {
       modify_rows(++last_value_);
-      chunk = snapshot.read_chunk();
+      chunk = cursor.read_chunk();
       ASSERT_TRUE(checkpoints_.write_chunk(3, chunk, writer).ok());
     }
   }

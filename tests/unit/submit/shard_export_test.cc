@@ -31,7 +31,7 @@ Action cause_no_fault(uint32_t /*chunk_index*/, client::ServerReply& /*reply*/) 
 }
 
 Action report_unavailable(uint32_t /*chunk_index*/, client::ServerReply& reply) {
-  reply.message.mutable_snapshot_reply()->set_available(false);
+  reply.message.mutable_shard_copy_reply()->set_available(false);
   return Action::kReply;
 }
 
@@ -55,10 +55,10 @@ class ShardExportTest : public DirectoryTest {
                   upload_shard_(request.upload_request().directory_url());
             return Action::kReply;
           }
-          const uint32_t chunk_index = request.snapshot_request().chunk_index();
+          const uint32_t chunk_index = request.shard_copy_request().chunk_index();
           reply.payload =
               base::Buffer::copy_from(models::make_record<float>(table_, chunk_index, {value}));
-          pb::SnapshotReply& chunk = *reply.message.mutable_snapshot_reply();
+          pb::ShardCopyReply& chunk = *reply.message.mutable_shard_copy_reply();
           chunk.set_available(true);
           chunk.set_applied_index(kSealedIndex);
           chunk.set_is_last_chunk(chunk_index + 1 == kChunkCount);
@@ -146,12 +146,12 @@ TEST_F(ShardExportTest, ReadsTheWholeShardAgainFromTheOtherReplica) {
        }},
       {"lags",
        [](uint32_t, client::ServerReply& reply) {
-         reply.message.mutable_snapshot_reply()->set_applied_index(kSealedIndex - 1);
+         reply.message.mutable_shard_copy_reply()->set_applied_index(kSealedIndex - 1);
          return Action::kReply;
        }},
       {"has rows of another log",
        [](uint32_t, client::ServerReply& reply) {
-         reply.message.mutable_snapshot_reply()->set_sealed_hash(1);
+         reply.message.mutable_shard_copy_reply()->set_sealed_hash(1);
          return Action::kReply;
        }},
       {"corrupts a chunk",
@@ -161,17 +161,17 @@ TEST_F(ShardExportTest, ReadsTheWholeShardAgainFromTheOtherReplica) {
        }},
       {"sends a malformed compressed chunk",
        [](uint32_t index, client::ServerReply& reply) {
-         reply.message.mutable_snapshot_reply()->set_is_compressed(index == 1);
+         reply.message.mutable_shard_copy_reply()->set_is_compressed(index == 1);
          return Action::kReply;
        }},
       {"ends early",
        [](uint32_t, client::ServerReply& reply) {
-         reply.message.mutable_snapshot_reply()->set_is_last_chunk(true);
+         reply.message.mutable_shard_copy_reply()->set_is_last_chunk(true);
          return Action::kReply;
        }},
-      {"changes its snapshot",
+      {"changes its copy",
        [](uint32_t index, client::ServerReply& reply) {
-         reply.message.mutable_snapshot_reply()->set_snapshot_id(index);
+         reply.message.mutable_shard_copy_reply()->set_copy_id(index);
          return Action::kReply;
        }},
   };

@@ -29,7 +29,7 @@ TEST_F(SnapshotFilesTest, RestoredJobContinuesItsClocksAndWindowAfterTheLoad) {
   protocol::JobState state;
   state.apply_record(record);
   for (uint32_t partition = 0; partition < 2; ++partition) {
-    state = *protocol::JobState::restore(state.make_snapshot());
+    state = *protocol::JobState::restore(state.encode_state());
     EXPECT_EQ(state.get_min_clock(), protocol::kLoadClock);
     EXPECT_EQ(state.get_window_number(), 2);
     record.mutable_unit_committed()->set_attempt_id(protocol::make_attempt_id(1, 1 + partition));

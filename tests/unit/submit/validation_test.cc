@@ -14,7 +14,7 @@ TEST(ValidationTest, RetainedRowsGiveTheMetricsOfASecondRead) {
   job.input.locations = {"synthetic:rows=100,real_values=1"};
   const pb::JobSpec spec = *plan_job(job, "");
   const pb::Workload workload = *models::parse_workload(spec.workload());
-  RunOptions options;
+  SubmitterOptions options;
   options.validation_paths = {"synthetic:rows=30000,real_values=1,held_out=1"};
   ValidationInput input = *ValidationPrefetch(options, spec, workload).take_input();
   ASSERT_GT(input.chunks.size(), 1U);

@@ -143,10 +143,10 @@ class NarrowTableTest : public testing::TestWithParam<uint32_t> {
   }
 
   static std::string read_rows(const std::shared_ptr<ShardRows>& rows, RowFormat format) {
-    ShardSnapshot snapshot(rows, 10'000, format);
+    ShardCursor cursor(rows, 10'000, format);
     std::string bytes;
-    for (ShardSnapshot::Chunk chunk; !chunk.is_last;) {
-      chunk = snapshot.read_chunk();
+    for (ShardCursor::Chunk chunk; !chunk.is_last;) {
+      chunk = cursor.read_chunk();
       EXPECT_LE(chunk.packed_rows.size(), 10'000);
       bytes += chunk.packed_rows.view();
     }

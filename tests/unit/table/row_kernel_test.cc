@@ -148,7 +148,7 @@ TEST(RowKernelTest, UpdateRestartsExpiry) {
   const pb::TableSpec spec = *protocol::parse_table_spec("t:float32:1:add:expiry_runs=1");
   const protocol::RowLayout layout = protocol::make_row_layout(spec);
   TestRow row(spec);
-  protocol::convert_row_for_next_run(layout, TestRow(spec).get_bytes(), layout, row.get_bytes());
+  protocol::convert_row_for_next_job(layout, TestRow(spec).get_bytes(), layout, row.get_bytes());
   EXPECT_FALSE(protocol::is_row_exported(spec, layout, row.get_bytes()));
   row.apply_update({0});
   EXPECT_TRUE(protocol::is_row_exported(spec, layout, row.get_bytes()));

@@ -93,9 +93,9 @@ TEST_P(RowTableTest, MatchesOrderedMapThroughGrowth) {
   }
 }
 
-TEST_P(RowTableTest, OverlappingSnapshotsIgnoreLaterUpdatesAndGrowth) {
+TEST_P(RowTableTest, OverlappingCursorsIgnoreLaterUpdatesAndGrowth) {
   struct Reader {
-    std::unique_ptr<ShardSnapshot> snapshot;
+    std::unique_ptr<ShardCursor> cursor;
     Model expected;
     Model actual;
   };
@@ -106,11 +106,11 @@ TEST_P(RowTableTest, OverlappingSnapshotsIgnoreLaterUpdatesAndGrowth) {
     if (step < 60 && step % 7 == 0) {
       const size_t chunk_bytes = 100 * 8 * (1 + GetParam());
       readers.push_back(
-          {std::make_unique<ShardSnapshot>(table.get_rows(), chunk_bytes), table.get_model()});
+          {std::make_unique<ShardCursor>(table.get_rows(), chunk_bytes), table.get_model()});
     }
     table.add_to_keys(generate_keys(random, 150), step + 1);
     std::erase_if(readers, [&](Reader& reader) {
-      const ShardSnapshot::Chunk chunk = reader.snapshot->read_chunk();
+      const ShardCursor::Chunk chunk = reader.cursor->read_chunk();
       table.add_chunk_to_model(chunk.packed_rows, reader.actual);
       EXPECT_TRUE(!chunk.is_last || reader.actual == reader.expected);
       return chunk.is_last;

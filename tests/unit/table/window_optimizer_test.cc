@@ -42,8 +42,8 @@ class WindowedRow {
     return values;
   }
 
-  void restore_from_snapshot() {
-    const base::Buffer packed_rows = ShardSnapshot(rows_, 1 << 20).read_chunk().packed_rows;
+  void restore_from_scan() {
+    const base::Buffer packed_rows = ShardCursor(rows_, 1 << 20).read_chunk().packed_rows;
     rows_ = make_rows();
     ASSERT_TRUE(rows_->insert_packed_rows(0, packed_rows.span()).ok());
   }
@@ -104,17 +104,17 @@ TEST(WindowOptimizerTest, IgnoresDescriptorsThatDoNotFitTheRow) {
   }
 }
 
-TEST(WindowOptimizerTest, ASnapshotOfAnOpenWindowContinuesWithTheSameBits) {
+TEST(WindowOptimizerTest, AScanOfAnOpenWindowContinuesWithTheSameBits) {
   for (const std::string optimizer : {"muon", "adam"}) {
     WindowedRow row("w:float32:12:" + optimizer);
     WindowedRow restored_row("w:float32:12:" + optimizer);
     for (protocol::Clock clock = 0; clock < 9; ++clock) {
-      // Some windows have no gradient, and others none after the snapshot.
+      // Some windows have no gradient, and others none after the scan.
       for (int index = 0; index < clock % 3; ++index) {
         row.add_gradient(generate_values(12, clock + index));
         restored_row.add_gradient(generate_values(12, clock + index));
       }
-      restored_row.restore_from_snapshot();
+      restored_row.restore_from_scan();
       row.close_window(clock);
       restored_row.close_window(clock);
       ASSERT_EQ(restored_row.read_values(), row.read_values()) << optimizer << " at " << clock;

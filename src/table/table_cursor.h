@@ -9,11 +9,11 @@
 namespace spotps::table {
 
 // The rows of a table as they were at construction, read in order of hash while the table changes.
-// The table must outlive the snapshot.
-class TableSnapshot {
+// The table must outlive the cursor.
+class TableCursor {
  public:
   // It has only the rows that filter contains.
-  TableSnapshot(const RowTable& table, MemoryPool& pool, ChangeFilter filter = {});
+  TableCursor(const RowTable& table, MemoryPool& pool, ChangeFilter filter = {});
 
   bool is_finished() const { return unread_row_count_ == 0; }
 

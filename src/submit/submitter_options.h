@@ -20,7 +20,7 @@ struct CommandIdentity {
   std::vector<std::string> input_locations;  // --data
 };
 
-struct RunOptions {
+struct SubmitterOptions {
   const std::string& get_output_location() const {
     return output_url.empty() ? output_directory : output_url;
   }

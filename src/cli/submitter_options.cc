@@ -1,4 +1,4 @@
-#include "cli/run_options.h"
+#include "cli/submitter_options.h"
 
 #include <absl/strings/numbers.h>
 
@@ -44,8 +44,8 @@ void add_submission_options(CLI::App& command, SubmissionOptions& options) {
       "If the cluster has another job, wait in order of arrival instead of exiting with 6");
 }
 
-Result<submit::RunOptions> apply_submission_options(const SubmissionOptions& options,
-                                                    submit::RunOptions run) {
+Result<submit::SubmitterOptions> apply_submission_options(const SubmissionOptions& options,
+                                                          submit::SubmitterOptions run) {
   run.cluster = get_cluster_access(options.connection);
   run.outage_timeout = base::from_seconds(options.outage_timeout_seconds);
   object_store::set_outage_timeout(
@@ -54,14 +54,14 @@ Result<submit::RunOptions> apply_submission_options(const SubmissionOptions& opt
   return run;
 }
 
-CLI::Option* add_work_directory_option(CLI::App& command, submit::RunOptions& options) {
+CLI::Option* add_work_directory_option(CLI::App& command, submit::SubmitterOptions& options) {
   return command
       .add_option("--work-directory", options.work_directory,
                   "Local files of a job with an s3:// --output (default: in ~/.local/state/spotps)")
       ->type_name("DIRECTORY");
 }
 
-void add_run_options(CLI::App& command, submit::RunOptions& options) {
+void add_submitter_options(CLI::App& command, submit::SubmitterOptions& options) {
   constexpr const char* kGroup = "Results";
   command
       .add_option("--output", options.output_directory,

@@ -11,11 +11,11 @@
 namespace spotps::server {
 
 // Serves consistent copies and digests of replicas, to other servers and to the exporter.
-class SnapshotService {
+class ShardCopyService {
  public:
-  SnapshotService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas);
+  ShardCopyService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas);
 
-  void handle_snapshot_request(const Request& request);
+  void handle_shard_copy_request(const Request& request);
   void handle_replica_query(const Request& request);
 
   void handle_close(net::ConnectionId connection);
@@ -25,15 +25,15 @@ class SnapshotService {
 
  private:
   struct EncodedChunk {
-    pb::SnapshotReply reply;
+    pb::ShardCopyReply reply;
     base::Buffer payload;
   };
 
   struct Session {
     net::ConnectionId connection = 0;
     base::TimePoint last_request_time;
-    std::unique_ptr<ShardScan> scan;                    // Null after the last chunk.
-    std::optional<protocol::LogPosition> job_snapshot;  // If the scan is of one.
+    std::unique_ptr<ShardScan> scan;                         // Null after the last chunk.
+    std::optional<protocol::LogPosition> snapshot_position;  // If the scan is of a snapshot.
     uint32_t chunk_count = 0;
     EncodedChunk latest_chunk;  // A repeated request gets it again.
     // If it is not empty, a chunk is being read for the first.
@@ -46,13 +46,13 @@ class SnapshotService {
     std::deque<ShardScan> unfinished_scans;  // For the last entries of the reply.
   };
 
-  Session* open_session(const pb::SnapshotRequest& request);
-  Session* open_job_snapshot_session(const pb::SnapshotRequest& request);
+  Session* open_session(const pb::ShardCopyRequest& request);
+  Session* open_snapshot_session(const pb::ShardCopyRequest& request);
   Session& add_session(std::unique_ptr<ShardScan> scan, protocol::LogPosition position);
-  Session* find_session(const pb::SnapshotRequest& request);
+  Session* find_session(const pb::ShardCopyRequest& request);
   void answer_requests(Session& session);
   void read_next_chunk(Session& session, bool accepts_compression);
-  // A default chunk tells the requester that the snapshot is unavailable.
+  // A default chunk tells the requester that the copy is unavailable.
   void send_chunk(const Request& request, const EncodedChunk& chunk);
   void continue_query(std::list<DigestQuery>::iterator query);
 

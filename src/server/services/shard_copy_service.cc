@@ -1,4 +1,4 @@
-#include "server/services/snapshot_service.h"
+#include "server/services/shard_copy_service.h"
 
 #include <algorithm>
 
@@ -9,7 +9,7 @@ namespace {
 
 // Returns the payload, and sets the fields of reply that describe it.
 base::Buffer encode_chunk(const ShardScan::Chunk& chunk, bool accepts_compression,
-                          pb::SnapshotReply& reply) {
+                          pb::ShardCopyReply& reply) {
   base::Buffer payload = chunk.packed_rows;
   if (accepts_compression && !payload.empty()) {
     base::Buffer compressed_rows = table::compress_records(payload.span(), chunk.packed_row_bytes);
@@ -24,15 +24,15 @@ base::Buffer encode_chunk(const ShardScan::Chunk& chunk, bool accepts_compressio
 
 }  // namespace
 
-SnapshotService::SnapshotService(NodeContext& context, net::Transport& transport,
-                                 ReplicaSet& replicas)
+ShardCopyService::ShardCopyService(NodeContext& context, net::Transport& transport,
+                                   ReplicaSet& replicas)
     : context_(context),
       transport_(transport),
       replicas_(replicas),
       snapshot_scans_(replicas.get_snapshot_scans()) {}
 
-void SnapshotService::handle_snapshot_request(const Request& request) {
-  const pb::SnapshotRequest& header = request.message.snapshot_request();
+void ShardCopyService::handle_shard_copy_request(const Request& request) {
+  const pb::ShardCopyRequest& header = request.message.shard_copy_request();
   Session* const session = header.chunk_index() == 0 ? open_session(header) : find_session(header);
   if (session == nullptr) return send_chunk(request, {});
   session->connection = request.connection;
@@ -41,8 +41,8 @@ void SnapshotService::handle_snapshot_request(const Request& request) {
   if (session->waiting_requests.size() == 1) answer_requests(*session);
 }
 
-SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotRequest& request) {
-  if (request.has_job_snapshot_hash()) return open_job_snapshot_session(request);
+ShardCopyService::Session* ShardCopyService::open_session(const pb::ShardCopyRequest& request) {
+  if (request.has_snapshot_hash()) return open_snapshot_session(request);
   const Replica* const replica = replicas_.find_replica(request.shard());
   // Rows from below the base have not been checked against this log.
   const protocol::LogIndex min_index =
@@ -55,39 +55,39 @@ SnapshotService::Session* SnapshotService::open_session(const pb::SnapshotReques
       replica->get_applied_position());
 }
 
-SnapshotService::Session* SnapshotService::open_job_snapshot_session(
-    const pb::SnapshotRequest& request) {
-  const protocol::LogPosition position = {request.min_applied_index(), request.job_snapshot_hash()};
+ShardCopyService::Session* ShardCopyService::open_snapshot_session(
+    const pb::ShardCopyRequest& request) {
+  const protocol::LogPosition position = {request.min_applied_index(), request.snapshot_hash()};
   std::unique_ptr<ShardScan> scan = snapshot_scans_.take_scan(request.shard(), position);
   if (!scan) return nullptr;
   Session& session = add_session(std::move(scan), position);
-  session.job_snapshot = position;
+  session.snapshot_position = position;
   return &session;
 }
 
-SnapshotService::Session& SnapshotService::add_session(std::unique_ptr<ShardScan> scan,
-                                                       protocol::LogPosition position) {
-  // Random, so that a request that outlives this process cannot name a snapshot of the next one.
-  const uint64_t snapshot_id = context_.generate_random();
-  Session& session = sessions_[snapshot_id] = {};
+ShardCopyService::Session& ShardCopyService::add_session(std::unique_ptr<ShardScan> scan,
+                                                         protocol::LogPosition position) {
+  // Random, so that a request that outlives this process cannot name a copy of the next one.
+  const uint64_t copy_id = context_.generate_random();
+  Session& session = sessions_[copy_id] = {};
   session.scan = std::move(scan);
-  pb::SnapshotReply& reply = session.latest_chunk.reply;
+  pb::ShardCopyReply& reply = session.latest_chunk.reply;
   reply.set_available(true);
-  reply.set_snapshot_id(snapshot_id);
+  reply.set_copy_id(copy_id);
   reply.set_applied_index(position.index);
   reply.set_applied_hash(position.hash);
   reply.set_sealed_hash(replicas_.get_log().get_state().get_sealed_hash());
   return session;
 }
 
-SnapshotService::Session* SnapshotService::find_session(const pb::SnapshotRequest& request) {
-  const auto entry = sessions_.find(request.snapshot_id());
+ShardCopyService::Session* ShardCopyService::find_session(const pb::ShardCopyRequest& request) {
+  const auto entry = sessions_.find(request.copy_id());
   return entry == sessions_.end() ? nullptr : &entry->second;
 }
 
-void SnapshotService::answer_requests(Session& session) {
+void ShardCopyService::answer_requests(Session& session) {
   for (auto& requests = session.waiting_requests; !requests.empty(); requests.pop_front()) {
-    const pb::SnapshotRequest& header = requests.front().message.snapshot_request();
+    const pb::ShardCopyRequest& header = requests.front().message.shard_copy_request();
     if (header.chunk_index() == session.chunk_count && session.scan) {
       return read_next_chunk(session, header.accepts_compression());
     }
@@ -96,7 +96,7 @@ void SnapshotService::answer_requests(Session& session) {
   }
 }
 
-void SnapshotService::read_next_chunk(Session& session, bool accepts_compression) {
+void ShardCopyService::read_next_chunk(Session& session, bool accepts_compression) {
   const auto encoded = std::make_shared<EncodedChunk>(EncodedChunk{session.latest_chunk.reply});
   session.scan->read_chunk(
       [this, &session, encoded](const ShardScan::Chunk& chunk) {
@@ -105,21 +105,21 @@ void SnapshotService::read_next_chunk(Session& session, bool accepts_compression
         session.latest_chunk = std::move(*encoded);
         answer_requests(session);
       },
-      [encoded, accepts_compression](const table::ShardSnapshot& snapshot,
+      [encoded, accepts_compression](const table::ShardCursor& cursor,
                                      const ShardScan::Chunk& chunk) {
-        const std::vector<uint64_t>& row_counts = snapshot.get_row_counts();
+        const std::vector<uint64_t>& row_counts = cursor.get_row_counts();
         encoded->reply.mutable_row_counts()->Assign(row_counts.begin(), row_counts.end());
         encoded->payload = encode_chunk(chunk, accepts_compression, encoded->reply);
       });
 }
 
-void SnapshotService::send_chunk(const Request& request, const EncodedChunk& chunk) {
+void ShardCopyService::send_chunk(const Request& request, const EncodedChunk& chunk) {
   pb::Message reply = protocol::make_reply(request.message);
-  *reply.mutable_snapshot_reply() = chunk.reply;
+  *reply.mutable_shard_copy_reply() = chunk.reply;
   protocol::send_message(transport_, request.connection, reply, {chunk.payload});
 }
 
-void SnapshotService::handle_replica_query(const Request& request) {
+void ShardCopyService::handle_replica_query(const Request& request) {
   const pb::ReplicaQuery& header = request.message.replica_query();
   const auto query = queries_.emplace(queries_.end());
   query->connection = request.connection;
@@ -140,7 +140,7 @@ void SnapshotService::handle_replica_query(const Request& request) {
   continue_query(query);
 }
 
-void SnapshotService::continue_query(std::list<DigestQuery>::iterator query) {
+void ShardCopyService::continue_query(std::list<DigestQuery>::iterator query) {
   std::deque<ShardScan>& scans = query->unfinished_scans;
   if (scans.empty()) {
     protocol::send_message(transport_, query->connection, query->reply);
@@ -156,26 +156,26 @@ void SnapshotService::continue_query(std::list<DigestQuery>::iterator query) {
         if (chunk.is_last) query->unfinished_scans.pop_front();
         continue_query(query);
       },
-      [digest](const table::ShardSnapshot&, const ShardScan::Chunk& chunk) {
-        *digest = table::ShardSnapshot::compute_digest(chunk);
+      [digest](const table::ShardCursor&, const ShardScan::Chunk& chunk) {
+        *digest = table::ShardCursor::compute_digest(chunk);
       });
 }
 
-void SnapshotService::handle_close(net::ConnectionId connection) {
+void ShardCopyService::handle_close(net::ConnectionId connection) {
   std::erase_if(sessions_,
                 [&](const auto& entry) { return entry.second.connection == connection; });
 }
 
-void SnapshotService::release_idle_sessions() {
+void ShardCopyService::release_idle_sessions() {
   // The submitter waits up to kRecoveryTimeout for a chunk to cross its link. A sealed job has no
-  // updates that an idle snapshot would retain memory for.
+  // updates that an idle copy would retain memory for.
   const bool is_sealed = replicas_.get_log().get_state().get_sealed_index() != 0;
   const base::TimePoint oldest_time =
       context_.now() - (is_sealed ? 2 * rpc::kRecoveryTimeout : rpc::kReassignmentDeadline);
   std::erase_if(sessions_, [&](const auto& entry) {
     const Session& session = entry.second;
-    return session.job_snapshot ? !snapshot_scans_.is_active(*session.job_snapshot)
-                                : session.last_request_time < oldest_time;
+    return session.snapshot_position ? !snapshot_scans_.is_active(*session.snapshot_position)
+                                     : session.last_request_time < oldest_time;
   });
 }
 

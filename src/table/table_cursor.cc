@@ -1,4 +1,4 @@
-#include "table/table_snapshot.h"
+#include "table/table_cursor.h"
 
 #include <algorithm>
 #include <array>
@@ -9,13 +9,13 @@
 
 namespace spotps::table {
 
-TableSnapshot::TableSnapshot(const RowTable& table, MemoryPool& pool, ChangeFilter filter)
+TableCursor::TableCursor(const RowTable& table, MemoryPool& pool, ChangeFilter filter)
     : table_(table),
       filter_(std::move(filter)),
       unread_row_count_(table.get_row_count()),
       saved_rows_(pool, table.get_row_bytes() + sizeof(uint32_t), /*salt=*/0) {}
 
-void TableSnapshot::preserve_rows(const RowBatch& batch) {
+void TableCursor::preserve_rows(const RowBatch& batch) {
   const size_t row_bytes = table_.get_row_bytes();
   std::array<bool, RowTable::kMaxBatchSize> is_new = {};
   for (const size_t index : batch.new_indexes) is_new[index] = true;
@@ -30,7 +30,7 @@ void TableSnapshot::preserve_rows(const RowBatch& batch) {
   });
 }
 
-base::Buffer TableSnapshot::read_chunk(size_t max_bytes) {
+base::Buffer TableCursor::read_chunk(size_t max_bytes) {
   const size_t stride = table_.get_packed_row_bytes();
   const base::Buffer chunk(std::clamp<size_t>(max_bytes / stride, 1, table_.get_row_count()) *
                            stride);
@@ -54,8 +54,8 @@ base::Buffer TableSnapshot::read_chunk(size_t max_bytes) {
   return chunk.slice(0, kept_bytes);
 }
 
-std::span<std::byte> TableSnapshot::restore_rows(std::span<std::byte> packed_rows,
-                                                 uint64_t max_hash) const {
+std::span<std::byte> TableCursor::restore_rows(std::span<std::byte> packed_rows,
+                                               uint64_t max_hash) const {
   const size_t stride = table_.get_packed_row_bytes();
   const size_t saved_stride = saved_rows_.get_packed_row_bytes();
   // Rows are never removed, so packed_rows has every saved hash in its range.

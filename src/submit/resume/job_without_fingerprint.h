@@ -11,6 +11,6 @@ Status add_conversion_sources(const JobCommand& command, pb::Manifest& manifest)
 
 // Returns kOtherJobUnfinished unless command's --data selects the files of workload. It may also
 // select new ones only if the job is in --output, which shows that the command is no later night's.
-Status check_unmarked_job_input(const JobCommand& command, const pb::Workload& workload);
+Status check_input_without_fingerprint(const JobCommand& command, const pb::Workload& workload);
 
 }  // namespace spotps::submit

@@ -3,13 +3,13 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/connection_options.h"
-#include "submit/run_options.h"
+#include "submit/submitter_options.h"
 
 namespace spotps::cli {
 
 // Adds --output, --validation, --init-model, --spot-price and --on-demand-price. options must
 // outlive command. The caller sets options.cluster and options.stop_token.
-void add_run_options(CLI::App& command, submit::RunOptions& options);
+void add_submitter_options(CLI::App& command, submit::SubmitterOptions& options);
 
 inline constexpr base::Duration kOutputLockTimeout = std::chrono::milliseconds(500);
 
@@ -17,16 +17,16 @@ inline constexpr base::Duration kOutputLockTimeout = std::chrono::milliseconds(5
 struct SubmissionOptions {
   ConnectionOptions connection;
   bool waits_in_queue = false;
-  double outage_timeout_seconds = base::to_seconds(submit::RunOptions().outage_timeout);
+  double outage_timeout_seconds = base::to_seconds(submit::SubmitterOptions().outage_timeout);
 };
 
 void add_submission_options(CLI::App& command, SubmissionOptions& options);
 
 // Returns run with its cluster, timeout and resolved output, and sets the stores' timeout.
-Result<submit::RunOptions> apply_submission_options(const SubmissionOptions& options,
-                                                    submit::RunOptions run);
+Result<submit::SubmitterOptions> apply_submission_options(const SubmissionOptions& options,
+                                                          submit::SubmitterOptions run);
 
-CLI::Option* add_work_directory_option(CLI::App& command, submit::RunOptions& options);
+CLI::Option* add_work_directory_option(CLI::App& command, submit::SubmitterOptions& options);
 
 // Accepts a number from min_value to 1e9. Unlike CLI::Range, it refuses NaN.
 CLI::Validator make_number_validator(double min_value);

@@ -1,4 +1,4 @@
-#include "submit/resume/unmarked_job.h"
+#include "submit/resume/job_without_fingerprint.h"
 
 #include <absl/strings/match.h>
 #include <fnmatch.h>
@@ -126,7 +126,7 @@ Status add_conversion_sources(const JobCommand& command, pb::Manifest& manifest)
   return {};
 }
 
-Status check_unmarked_job_input(const JobCommand& command, const pb::Workload& workload) {
+Status check_input_without_fingerprint(const JobCommand& command, const pb::Workload& workload) {
   const data::InputOptions& input = command.job.input;
   const pb::Manifest& manifest = workload.manifest();
   const auto require = [](bool condition, std::string_view difference) {

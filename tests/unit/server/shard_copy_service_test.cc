@@ -8,9 +8,9 @@
 namespace spotps::server {
 namespace {
 
-using SnapshotServiceTest = ServerFixture;
+using ShardCopyServiceTest = ServerFixture;
 
-TEST_F(SnapshotServiceTest, KeepsASealedSnapshotWhileAChunkCrossesASlowLink) {
+TEST_F(ShardCopyServiceTest, KeepsASealedCopyWhileAChunkCrossesASlowLink) {
   start_server();
   std::vector<uint64_t> keys(200'000);  // More than one chunk.
   std::iota(keys.begin(), keys.end(), 0);
@@ -31,13 +31,13 @@ TEST_F(SnapshotServiceTest, KeepsASealedSnapshotWhileAChunkCrossesASlowLink) {
   const auto fetch_chunk = [&] {
     const uint64_t request_id = deliver_message(kWorkerConnection, request);
     run_for({});
-    return replies_.at(request_id).message.snapshot_reply();
+    return replies_.at(request_id).message.shard_copy_reply();
   };
-  pb::SnapshotRequest& position = *request.mutable_snapshot_request();
-  const pb::SnapshotReply first_chunk = fetch_chunk();
+  pb::ShardCopyRequest& position = *request.mutable_shard_copy_request();
+  const pb::ShardCopyReply first_chunk = fetch_chunk();
   ASSERT_TRUE(first_chunk.available() && !first_chunk.is_last_chunk());
   run_for(std::chrono::seconds(50));
-  position.set_snapshot_id(first_chunk.snapshot_id());
+  position.set_copy_id(first_chunk.copy_id());
   position.set_chunk_index(1);
   EXPECT_TRUE(fetch_chunk().available());
 }
