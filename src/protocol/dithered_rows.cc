@@ -13,6 +13,7 @@
 
 #include "base/hash.h"
 #include "base/vectorize.h"
+#include "protocol/max_magnitude.h"
 
 namespace spotps::protocol {
 namespace {
@@ -126,14 +127,7 @@ struct Avx2Lanes {
   }
 
   [[gnu::target("avx2")]] static int32_t find_max_bits(const float* values, size_t count) {
-    __m256i lanes = _mm256_setzero_si256();
-    for (size_t index = 0; index < count; index += kHalfCount) {
-      const __m256i bits = _mm256_castps_si256(_mm256_loadu_ps(values + index));
-      lanes = _mm256_max_epi32(lanes, _mm256_and_si256(bits, _mm256_set1_epi32(INT32_MAX)));
-    }
-    __m128i half = _mm_max_epi32(_mm256_castsi256_si128(lanes), _mm256_extracti128_si256(lanes, 1));
-    half = _mm_max_epi32(half, _mm_shuffle_epi32(half, 0b01'00'11'10));
-    return _mm_cvtsi128_si32(_mm_max_epi32(half, _mm_shuffle_epi32(half, 0b10'11'00'01)));
+    return find_max_bits_avx2(values, count);
   }
 
   [[gnu::target("avx2")]] static __m256i convert_half(const float* values, float factor,

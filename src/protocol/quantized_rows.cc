@@ -15,6 +15,7 @@
 #include "base/bfloat16.h"
 #include "base/hash.h"
 #include "base/vectorize.h"
+#include "protocol/max_magnitude.h"
 
 namespace spotps::protocol {
 namespace {
@@ -176,17 +177,6 @@ namespace avx2 {
 constexpr size_t kLaneCount = 8;
 constexpr size_t kStepSize = 2 * kLaneCount;
 
-[[gnu::target("avx2")]] int32_t find_max_bits(const float* values, size_t count) {
-  __m256i lanes = _mm256_setzero_si256();
-  for (size_t index = 0; index < count; index += kLaneCount) {
-    const __m256i bits = _mm256_castps_si256(_mm256_loadu_ps(values + index));
-    lanes = _mm256_max_epi32(lanes, _mm256_and_si256(bits, _mm256_set1_epi32(INT32_MAX)));
-  }
-  __m128i half = _mm_max_epi32(_mm256_castsi256_si128(lanes), _mm256_extracti128_si256(lanes, 1));
-  half = _mm_max_epi32(half, _mm_shuffle_epi32(half, 0b01'00'11'10));
-  return _mm_cvtsi128_si32(_mm_max_epi32(half, _mm_shuffle_epi32(half, 0b10'11'00'01)));
-}
-
 template <int kBitCount>
 [[gnu::target("avx2")]] __m128i encode_lanes(const float* group, size_t index, float inverse,
                                              std::optional<uint32_t> random) {
@@ -211,7 +201,7 @@ template <int kBitCount>
 template <int kBitCount>
 [[gnu::target("avx2")]] void encode_group(const float* group, size_t count,
                                           std::optional<uint32_t> random, std::byte* output) {
-  const Scale scale = choose_scale(find_max_bits(group, count), kBitCount);
+  const Scale scale = choose_scale(find_max_bits_avx2(group, count), kBitCount);
   if (scale == kInfiniteScale) return quantize_row({group, count}, kBitCount, output);
   std::memcpy(output, &scale, sizeof(scale));
   output += sizeof(scale);

@@ -9,7 +9,9 @@ import pytest
 
 from dashboard_page import open_page
 from harness import BackgroundProcess, TrainProcess, make_command
+from job_commands import use_storage
 from metadata_server import run_metadata_server
+from storage_server import StorageServer
 
 LOG_TAIL_LENGTH = 2000
 
@@ -61,10 +63,18 @@ def start_train(tmp_path, background_processes):
 
 
 @pytest.fixture
-def page():
+def browser_page():
     """A DashboardPage."""
     with open_page() as dashboard_page:
         yield dashboard_page
+
+
+@pytest.fixture
+def storage(monkeypatch, tmp_path):
+    """A local S3 server, which spotps processes of the test use."""
+    with StorageServer() as server:
+        use_storage(server, monkeypatch, tmp_path)
+        yield server
 
 
 @pytest.fixture

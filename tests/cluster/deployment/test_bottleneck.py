@@ -102,12 +102,12 @@ def test_status_and_metrics_name_the_bottleneck(job, inject_fault, bottleneck, a
 
 
 @pytest.mark.parametrize("inject_fault, bottleneck, advice", FAULTS)
-def test_page_names_the_bottleneck(page, job, inject_fault, bottleneck, advice):
-    page.browser.get(job.url)
-    page.wait_for_text("#bottleneck", "compute", timeout_seconds=DETECTION_TIMEOUT_SECONDS)
+def test_page_names_the_bottleneck(browser_page, job, inject_fault, bottleneck, advice):
+    browser_page.browser.get(job.url)
+    browser_page.wait_for_text("#bottleneck", "compute", timeout_seconds=DETECTION_TIMEOUT_SECONDS)
     inject_fault(job)
-    page.wait_for_text("#advice", advice, timeout_seconds=DETECTION_TIMEOUT_SECONDS)
-    assert page.select("#diagnosis:not([hidden]) #bottleneck") == [bottleneck]
+    browser_page.wait_for_text("#advice", advice, timeout_seconds=DETECTION_TIMEOUT_SECONDS)
+    assert browser_page.select("#diagnosis:not([hidden]) #bottleneck") == [bottleneck]
 
 
 @pytest.mark.parametrize("arguments, bottleneck", [

@@ -18,11 +18,11 @@ LONG_JOB = ["--data", "synthetic:rows=1e8", "--unit-size", 256, "--workers", 2,
 MARKUP_NAME = "<b id=injected>\"worker\" & co</b>"
 
 
-def test_page_follows_a_run_with_revocations(page, start_train, start_spotps):
+def test_page_follows_a_run_with_revocations(browser_page, start_train, start_spotps):
     train = start_train("--data", "synthetic:rows=1e8", "--unit-size", 256, "--workers", 4,
                         "--compute-time-ms", 100, "--restart-delay-ms", -1,
                         "--spot-price", 36, "--on-demand-price", 360)
-    browser, select = page.browser, page.select
+    browser, select = browser_page.browser, browser_page.select
     url = read_dashboard_url(train)
     train.wait_until(lambda: fetch_text(url + "status.json"), "the dashboard has a status")
     browser.get(url)
@@ -63,16 +63,16 @@ def test_page_follows_a_run_with_revocations(page, start_train, start_spotps):
 @pytest.mark.parametrize("outcome, message", [
     ("succeeded", "its model is exported"), ("paused", "clicks.libsvm"),
     ("cancelled", "The job was cancelled"), ("failed", "--max-validation-loss")])
-def test_page_keeps_the_outcome_after_train_exits(page, start_train, start_spotps, tmp_path,
+def test_page_keeps_the_outcome_after_train_exits(browser_page, start_train, start_spotps, tmp_path,
                                                   outcome, message):
     path = tmp_path / "clicks.libsvm"
     path.write_text("1 1:1\n0 2:1\n0 2:1\n0 1:1\n" * 5000)
     limits = ["--validation", path, "--max-validation-loss", 0.01] if outcome == "failed" else []
     train = start_train("--data", path, "--workers", 0, "--epochs", 1, *limits,
                         "--outage-timeout-ms", 4000)
-    page.browser.get(read_dashboard_url(train))
-    page.wait_for_text("#notice", "waiting for workers")
-    assert page.select("#phase") == ["waiting"]
+    browser_page.browser.get(read_dashboard_url(train))
+    browser_page.wait_for_text("#notice", "waiting for workers")
+    assert browser_page.select("#phase") == ["waiting"]
     if outcome == "paused":
         path.unlink()
     if outcome == "cancelled":
@@ -80,47 +80,48 @@ def test_page_keeps_the_outcome_after_train_exits(page, start_train, start_spotp
     else:
         start_spotps("worker", "--coordinators", train.get_coordinators())
     assert (train.wait_for_exit() == 0) == (outcome == "succeeded")
-    page.wait_for_text("#coordinator", "no longer connected")
-    assert page.select("#phase") == [outcome]
-    assert message in page.select("#notice")[0]
+    browser_page.wait_for_text("#coordinator", "no longer connected")
+    assert browser_page.select("#phase") == [outcome]
+    assert message in browser_page.select("#notice")[0]
     if outcome == "succeeded":
-        assert page.select("#percentage") == ["100%"]
-        assert "20K examples in" in page.select("#figures")[0]
-        assert f"loss{train.read_report()['training_loss']:.4f}" in page.select("#figures")[0]
-        assert not any("free: 0" in text for text in page.select("#servers .server"))
+        assert browser_page.select("#percentage") == ["100%"]
+        assert "20K examples in" in browser_page.select("#figures")[0]
+        loss_text = f"loss{train.read_report()['training_loss']:.4f}"
+        assert loss_text in browser_page.select("#figures")[0]
+        assert not any("free: 0" in text for text in browser_page.select("#servers .server"))
 
 
-def test_page_shows_lost_processes_and_an_outage(page, start_train):
+def test_page_shows_lost_processes_and_an_outage(browser_page, start_train):
     train = start_train(*LONG_JOB)
     train.wait_for_commits()
-    page.browser.get(read_dashboard_url(train))
-    wait_until(lambda: len(page.select("#fleet i")) == 2)
-    page.browser.switch_to.active_element.send_keys("\t")
-    name = page.select("#fleet i:focus", "element.dataset.name")[0]
-    details = page.select("#worker-details")
+    browser_page.browser.get(read_dashboard_url(train))
+    wait_until(lambda: len(browser_page.select("#fleet i")) == 2)
+    browser_page.browser.switch_to.active_element.send_keys("\t")
+    name = browser_page.select("#fleet i:focus", "element.dataset.name")[0]
+    details = browser_page.select("#worker-details")
     assert details[0].startswith(name)
-    wait_until(lambda: page.select("#worker-details") != details)
-    assert page.select("#fleet i:focus", "element.dataset.name") == [name]
+    wait_until(lambda: browser_page.select("#worker-details") != details)
+    assert browser_page.select("#fleet i:focus", "element.dataset.name") == [name]
 
-    page.wait_for_text("#coordinator", "3 of 3")
-    wait_until(lambda: page.select("#worker-chart .series", "element.points.length") >= [4])
-    series_count = len(page.select("#worker-chart .series"))
+    browser_page.wait_for_text("#coordinator", "3 of 3")
+    wait_until(lambda: browser_page.select("#worker-chart .series", "element.points.length") >= [4])
+    series_count = len(browser_page.select("#worker-chart .series"))
     for index in range(3):
         train.signal_process("coordinator", index, signal.SIGSTOP)
-    page.wait_for_text("#phase", "disconnected")
+    browser_page.wait_for_text("#phase", "disconnected")
     for index in range(3):
         train.signal_process("coordinator", index, signal.SIGCONT)
-    wait_until(lambda: len(page.select("#worker-chart .series")) > series_count, "a gap")
+    wait_until(lambda: len(browser_page.select("#worker-chart .series")) > series_count, "a gap")
 
     train.signal_process("coordinator", 2, signal.SIGSTOP)
-    page.wait_for_text("#coordinator", "2 of 3")
-    page.wait_for_text("#phase", "degraded")
+    browser_page.wait_for_text("#coordinator", "2 of 3")
+    browser_page.wait_for_text("#phase", "degraded")
     train.signal_process("server", 2, signal.SIGKILL)
-    page.wait_for_text("#events li", "server server-2 is lost")
+    browser_page.wait_for_text("#events li", "server server-2 is lost")
     for index in range(2):
         train.signal_process("worker", index, signal.SIGKILL)
-    page.wait_for_text("#worker-details", f"{name}: disconnected")
-    page.wait_for_text("#phase", "waiting")
+    browser_page.wait_for_text("#worker-details", f"{name}: disconnected")
+    browser_page.wait_for_text("#phase", "waiting")
 
 
 @pytest.mark.skipif(not shutil.which("pk12util"),
@@ -141,12 +142,13 @@ def test_page_works_over_mutual_tls(start_train, tmp_path, monkeypatch):
     monkeypatch.setenv("HOME", str(tmp_path))
     # This replaces the dialog that selects a client certificate.
     with open_page({"profile.content_settings.exceptions.auto_select_certificate":
-                    {url.rstrip("/") + ",*": {"setting": {"filters": [{}]}}}}) as page:
-        page.browser.get(url)
-        page.wait_for_text("#phase", "running")
+                    {url.rstrip("/") + ",*": {"setting": {"filters": [{}]}}}}) as browser_page:
+        browser_page.browser.get(url)
+        browser_page.wait_for_text("#phase", "running")
         assert url.startswith("https://")
         # A job is running before its servers have registered.
-        wait_until(lambda: len(page.select("#servers .server")) == 3, "the page lists 3 servers")
+        wait_until(lambda: len(browser_page.select("#servers .server")) == 3,
+                   "the page lists 3 servers")
 
 
 def test_metrics_are_served_beside_idle_connections(start_train):

@@ -5,16 +5,8 @@ import os
 import pytest
 
 from harness import run_spotps
-from job_commands import JobCluster, make_rows, read_key_counts, use_storage
+from job_commands import JobCluster, make_rows, read_key_counts
 from parquet_files import write_parquet_files
-from storage_server import StorageServer
-
-
-@pytest.fixture
-def storage(monkeypatch, tmp_path):
-    with StorageServer() as server:
-        use_storage(server, monkeypatch, tmp_path)
-        yield server
 
 
 def test_file_with_ten_thousand_columns_is_trained_on(tmp_path):

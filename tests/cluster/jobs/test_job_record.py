@@ -6,15 +6,7 @@ import shutil
 import pytest
 
 from harness import run_spotps, wait_until
-from job_commands import JobCluster, make_rows, read_key_counts, use_storage
-from storage_server import StorageServer
-
-
-@pytest.fixture
-def storage(monkeypatch, tmp_path):
-    with StorageServer() as server:
-        use_storage(server, monkeypatch, tmp_path)
-        yield server
+from job_commands import JobCluster, make_rows, read_key_counts
 
 
 @pytest.fixture

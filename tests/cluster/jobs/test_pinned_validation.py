@@ -8,8 +8,7 @@ import sys
 import pytest
 
 from harness import run_spotps
-from job_commands import JobCluster, read_json_object, use_storage
-from storage_server import StorageServer
+from job_commands import JobCluster, read_json_object
 
 TRAINING_ROWS = b"1 1:1\n0 2:1\n"
 INVERTED_ROWS = b"0 1:1\n1 2:1\n"
@@ -20,13 +19,6 @@ with spotps.Worker() as worker:
         unit.set_loss(0.1 * len(unit.examples))
         unit.push()
 """
-
-
-@pytest.fixture
-def storage(monkeypatch, tmp_path):
-    with StorageServer() as server:
-        use_storage(server, monkeypatch, tmp_path)
-        yield server
 
 
 @pytest.fixture

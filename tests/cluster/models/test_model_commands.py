@@ -17,7 +17,7 @@ CSV_DIRECTORY = VERSION_1_DIRECTORY / "csv-fm"
 CRITEO_DIRECTORY = VERSION_1_DIRECTORY / "criteo-lr"
 
 
-def predict(model, data, *arguments):
+def run_predict(model, data, *arguments):
     output = run_spotps("predict", "--model", model, "--data", data, *arguments).stdout
     return np.array(output.split(), float)
 
@@ -26,7 +26,7 @@ def predict(model, data, *arguments):
 def test_version_1_model_gives_its_recorded_predictions(directory):
     expected = np.loadtxt(directory / "predictions.txt")
     assert np.ptp(expected) > 0.01
-    np.testing.assert_allclose(predict(directory / "model", directory / "input.txt"), expected,
+    np.testing.assert_allclose(run_predict(directory / "model", directory / "input.txt"), expected,
                                rtol=1e-5)
 
 
@@ -51,7 +51,7 @@ def test_csv_columns_are_found_by_name_and_need_no_label(tmp_path):
     rows = [line.split(",") for line in (CSV_DIRECTORY / "input.txt").read_text().splitlines()]
     with gzip.open(tmp_path / "rows.csv.gz", "wt") as file:
         file.writelines(f"{price};{site}\n" for _, site, price, _ in rows)
-    np.testing.assert_allclose(predict(CSV_DIRECTORY / "model", tmp_path / "rows.csv.gz"),
+    np.testing.assert_allclose(run_predict(CSV_DIRECTORY / "model", tmp_path / "rows.csv.gz"),
                                np.loadtxt(CSV_DIRECTORY / "predictions.txt"), rtol=1e-5)
 
 
@@ -60,8 +60,8 @@ def test_skipped_row_keeps_its_line(tmp_path):
     (tmp_path / "rows.tsv").write_text("".join([*lines[:3], "1\tbroken\n", *lines[3:]]))
     expected = np.insert(np.loadtxt(CRITEO_DIRECTORY / "predictions.txt"), 3, np.nan)
     np.testing.assert_allclose(
-        predict(CRITEO_DIRECTORY / "model", tmp_path / "rows.tsv", "--max-bad-rows", 1), expected,
-        rtol=1e-5)
+        run_predict(CRITEO_DIRECTORY / "model", tmp_path / "rows.tsv", "--max-bad-rows", 1),
+        expected, rtol=1e-5)
     result = run_spotps("predict", "--model", CRITEO_DIRECTORY / "model",
                         "--data", tmp_path / "rows.tsv", check=False)
     assert result.returncode == 1 and "rows.tsv:4" in result.stderr
@@ -82,7 +82,8 @@ def test_predictions_and_report_match_numpy(tmp_path):
     weights = np.zeros(4000)
     weights[records["key"][:-1]] = records["values"][:-1, 0]
     expected = 1 / (1 + np.exp(-records["values"][-1, 0] - weights[keys].sum(axis=1)))
-    np.testing.assert_allclose(predict(tmp_path / "out" / "model", held_out), expected, rtol=1e-5)
+    np.testing.assert_allclose(run_predict(tmp_path / "out" / "model", held_out), expected,
+                               rtol=1e-5)
 
     is_click = np.arange(len(keys)) % 3 == 0
     lower_counts = np.searchsorted(np.sort(expected[~is_click]), expected[is_click])

@@ -263,12 +263,12 @@ def test_metrics_name_each_label(start_train, tmp_path):
     assert train.get_status()["label_names"] == LABELS
 
 
-def test_dashboard_has_a_figure_for_each_label(start_train, page, tmp_path):
+def test_dashboard_has_a_figure_for_each_label(start_train, browser_page, tmp_path):
     train = start_train(*NETWORK, *LABEL_OPTION, "--data", Log(5000, 1).write(tmp_path / "a.csv"),
                         *SLOW_JOB)
-    page.browser.get(read_dashboard_url(train))
+    browser_page.browser.get(read_dashboard_url(train))
     wait_until(lambda: any(re.fullmatch(r"Log-loss of conversion0\.\d+AUC 0\..*", text)
-                           for text in page.select("#figures section")))
+                           for text in browser_page.select("#figures section")))
 
 
 def run_counting_job(tmp_path, name, log, init_model=None):

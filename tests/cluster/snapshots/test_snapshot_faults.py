@@ -7,21 +7,13 @@ import pytest
 
 from harness import wait_until
 from integer_job import make_job_arguments
-from job_commands import JobCluster, RequestBarrier, make_rows, read_key_counts, use_storage
+from job_commands import JobCluster, RequestBarrier, make_rows, read_key_counts
 from minio_server import MinioServer, requires_minio
 from snapshot_files import (check_snapshot_sums, destroy_disks, kill_train, list_snapshots,
                             wait_for_snapshots)
-from storage_server import StorageServer
 
 INTERVAL = ["--snapshot-interval-seconds", 0.2]
 OUTPUT_URL = "s3://bucket/night"
-
-
-@pytest.fixture
-def storage(monkeypatch, tmp_path):
-    with StorageServer() as server:
-        use_storage(server, monkeypatch, tmp_path)
-        yield server
 
 
 def list_snapshot_objects(storage):
