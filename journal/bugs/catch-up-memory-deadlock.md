@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** the tester of the servers
-- **Test:** `tests/unit/server/server_node_test.cc::ServerNodeTest.SlicesOfAStalledReplicaLeaveMemoryForItsSnapshot`
+- **Test:** `tests/unit/server/server_node_test.cc::ServerNodeTest.SlicesOfAStalledReplicaLeaveMemoryForItsCopy`
 
 A server on an empty disk could not reach its partner for some seconds. It staged 770 MiB of its 900 MiB, and then
 aborted or never started a copy. Only `--staging-budget` limited the slices, and a snapshot's size was estimated from

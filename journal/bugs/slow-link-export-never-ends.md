@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Jobs
 - **Found by:** the tester of the core
-- **Test:** `tests/unit/server/snapshot_service_test.cc`
+- **Test:** `tests/unit/server/shard_copy_service_test.cc`
 
 The servers could not write `--output`, so 62 MB of rows had to pass through the submitter. At 10 Mbit/s, 250 MB had been
 transferred after 200 s, without an end. The submitter copies 24 shards at once, so a chunk took 20 s. Its timeout doubles to
