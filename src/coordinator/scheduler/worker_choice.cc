@@ -43,7 +43,7 @@ bool WorkerChoice::is_spare_free_of_cost() const {
   const auto worker_count = static_cast<int64_t>(fleet_.get_trainer_count());
   if (worker_count == 0 || slot_count == 0) return false;
   const int64_t other_slot_count = slot_count - slot_count / worker_count;
-  if (progress_.get_window_end(0) <= other_slot_count) return true;
+  if (progress_.get_clock_window_end(0) <= other_slot_count) return true;
   const int64_t unit_count = progress_.get_clock_units(0).size();
   const int64_t round_count = (unit_count + slot_count - 1) / slot_count;
   return round_count > 1 && round_count * other_slot_count >= unit_count;
