@@ -25,7 +25,7 @@ SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "c
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
              "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS, "zones", "three_replicas",
              "restarts_in_place", "log_only_overlaps", "zones_with_snapshots", "mass_revocations",
-             "total_revocations")
+             "total_revocations", "zone_returns")
 SHORT_CHECKPOINT_INTERVAL_MS = 200
 LARGE_UPDATE_PROBABILITY = 0.1
 SMALL_DISK_BYTES = 512 << 20
@@ -91,6 +91,10 @@ def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> 
                                       "--snapshot-interval-seconds=0.5"))
     if scenario == "zones":
         return replace(spec, server_count=6, train_options=("--zones=3",))
+    if scenario == "zone_returns":
+        return replace(spec, server_count=6, train_options=("--zones=3",),
+                       large_update_probability=LARGE_UPDATE_PROBABILITY,
+                       expected_log_pattern="takes back [1-9]")
     if scenario == "three_replicas":
         return replace(spec, server_count=5, train_options=("--replicas=3",))
     if scenario != "restarts":
