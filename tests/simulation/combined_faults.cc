@@ -105,7 +105,9 @@ Host& CombinedFaults::draw_server() {
 
 std::optional<pb::JobStatus> CombinedFaults::get_redundant_status() const {
   const Host* const host = cluster_.find_active_coordinator();
-  if (host == nullptr || host->coordinator == nullptr) return std::nullopt;
+  // The last term's coordinator may have restarted, and a standby counts no replicas.
+  if (host == nullptr || host->coordinator == nullptr || !host->coordinator->is_active())
+    return std::nullopt;
   const pb::JobStatus status = host->coordinator->get_status(/*detailed=*/false);
   const protocol::JobState& state = cluster_.get_job_state();
   const pb::ShardMap& map = state.get_shard_map();
@@ -177,6 +179,8 @@ bool CombinedFaults::has_snapshot() const {
 
 bool CombinedFaults::lose_disks() {
   if (has_redundancy()) servers_with_lost_disks_.clear();
+  // The servers of a lost zone may have become the only current replicas of a shard since.
+  if (servers_with_lost_disks_.size() >= cluster_.shape.replica_count) return false;
   bool has_lost_disk = false;
   for (uint32_t count = 1; count < cluster_.shape.replica_count; ++count) {
     Host& server = draw_server();
