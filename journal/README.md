@@ -156,6 +156,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The deterministic simulation](simulation.md)
 - [The independent check](independent-check.md)
 - [An independent check of restarts in place, deltas, zones and snapshots](independent-check-of-0.5.0.md)
+- [An independent check of overtaking reads, dither, seekable copies and validation on workers](second-independent-check-of-0.5.0.md)
 - [Finding intermittent test failures](intermittent-failures.md)
 - [Loosened and changed tests](loosened-tests.md)
 - [The code against the contracts of etcd, S3, the clouds and the file formats](external-contracts.md)

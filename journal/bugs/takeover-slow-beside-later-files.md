@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the last fixes
-- **Test:** `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time`, and the other tests of a shared link (with SPOTPS_LONG_TESTS=1; expected to fail for streamed files); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
+- **Test:** `tests/cluster/input/test_seekable_copies.py::test_takeover_of_a_copy_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail); `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time`, and the other tests of a shared link (with SPOTPS_LONG_TESTS=1; expected to fail for streamed files); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
 - **Known issue:** If the workers read their input over a shared link of about 6 MB/s, commits can stop for over 10 s.
 
 Three workers read eight gzip files of 41 MB. Commits stopped for 15 and 26 s after a kill, and for 26 and 30 s without one, as in 0.3.0. With one file they stop for 2 s.
@@ -42,3 +42,6 @@ A single file's reader with 2 MB/s is replaced within about 2 s of the arrival o
 |---|---|---|
 | Copies of about the files' size | 7 | Over 10 s, for one file of about 200 MB |
 | The files, as in the tests of 0.4.0 | 2 | 12 to 37 s. Five of these six were no expected failures in 0.4.0. |
+
+With copies of over 100 MB in the bucket, three workers on 6 MB/s made no commit in the first 10 s, with one file and with eight. With one file the first came after 52 to 62 s, in two runs,
+although the link transfers the copy in about 20 s. One of them stopped for over 10 s again after a kill.

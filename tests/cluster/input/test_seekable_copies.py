@@ -142,9 +142,9 @@ def make_wide_text():
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
-@pytest.mark.parametrize("file_count", [8, pytest.param(1, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError,
-    reason="journal/bugs/takeover-slow-beside-later-files.md"))])
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/takeover-slow-beside-later-files.md")
+@pytest.mark.parametrize("file_count", [1, 8])
 def test_takeover_of_a_copy_on_a_shared_link_commits_in_time(storage, cluster, file_count):
     text, _ = make_wide_text()
     for index in range(file_count):
@@ -155,14 +155,17 @@ def test_takeover_of_a_copy_on_a_shared_link_commits_in_time(storage, cluster, f
     storage.select_request_fault = SharedLink(6e6).limit_response
     workers = {f"worker-{index}": cluster.start_command(
         "worker", "--threads=2", f"--name=worker-{index}") for index in range(3)}
-    wait_until(lambda: cluster.get_status()["progress_fraction"] > 0.03)
+
+    def wait_for_progress(fraction):
+        while (progress := cluster.get_status()["progress_fraction"]) < fraction:
+            wait_until(lambda: cluster.get_status()["progress_fraction"] > progress, "a commit",
+                       timeout_seconds=MAX_REASSIGNMENT_SECONDS)
+    wait_for_progress(0.03)
     status = cluster.get_status()
     reader = max(status["workers"], key=lambda worker: worker["committed_unit_count"])
     workers[reader["name"]].kill()
     cluster.start_worker()
-    while (progress := cluster.get_status()["progress_fraction"]) < 0.8:
-        wait_until(lambda: cluster.get_status()["progress_fraction"] > progress, "a commit",
-                   timeout_seconds=MAX_REASSIGNMENT_SECONDS)
+    wait_for_progress(0.8)
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
