@@ -86,7 +86,7 @@ In that job an attempt spent 1 ms on sorting its keys, 8 on the pull, 82 computi
 The rate is the rows in flight over that sum. Coding the rows was the largest serial part, about 0.5% of the CPU time, and now uses all cores; its gain was not timed by itself.
 
 A worker's next run was granted 80 ms before its current one ended, so after a short pull it aged in a queue, and after a long one the cores would idle.
-The lead is now the mean pull plus two ticks. A job of 120M rows gives each of 8 four-thread workers 15,000 rows in flight, as 3 billion rows do with 200.
+The lead became the mean pull plus two ticks, [until a fleet refuted that](deep-night.md#grants-and-run-lengths). A job of 120M rows gives each of 8 four-thread workers 15,000 rows in flight, as 3 billion rows do with 200.
 It ran on the 32 Zen 3 CPUs with its servers, and was measured for 15 s after its ramp, in three alternating rounds. Runs had 7,200 rows.
 
 | Lead | Thousand examples/s | Pull to commit, ms: p50 | p99 | Workers' us per example |

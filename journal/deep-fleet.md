@@ -1,5 +1,7 @@
 # The deep model on a fleet
 
+[The deep night](deep-night.md) has the later runs.
+
 ## Question
 
 A deep job's rate is its rows in flight over the time from pull to commit. One machine shows the bytes and CPU time of an example, but not that latency

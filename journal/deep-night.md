@@ -79,3 +79,28 @@ At `918f0603`, with 500 rounds and a ramp of 1/8: the last commit came after 236
 
 A warm-started second night was stopped after a third of its rows. At 65 s, the zone with the active coordinator was cut off, with 8 servers and 58 workers.
 Commits stopped for 1.3 s, the slowest reassignment took 2.4 s, no healthy server was evicted, and every shard had two replicas again after 30 s.
+
+## The night with those changes
+
+At `fce3d3ef`, with default options: 206 s cold, 221 s warm and 252 s through the loss of a zone. [benchmarks.md](../docs/benchmarks.md#the-deep-night) has the table.
+The three jobs ran in that order on one fleet, after a job of 85 s that added the workers in steps. On fresh machines a job is slower for its first 20 s, probably while their memory is first touched.
+In the third, shards were under-replicated from 36 s, before the fault; the log that would say why was destroyed with the zone.
+Compute-only rates are from the 133 workers that survived it, less 2% for the slow ones.
+
+All fleets of this entry and of [the largest table](transfer-rates.md) took 835 core-hours. Starting 224 machines takes three minutes, and so costs as much as a night.
+
+## The distance to the roofline
+
+**The target of 300 s is met, and that of 75% of the compute-only rate is not.** These machines' gradients alone would take 86 s, so 75% means 115 s from start to exit.
+
+| Part of the cold night | s | Limit |
+|---|---|---|
+| Planning and the first reads | 8 | Serial steps on the submitter |
+| Training | 157 | 500 rounds of about 0.3 s |
+| Export of 21 GB, with validation | 41 | MinIO on 16 machines with tunnels. The other two exports took 21 and 26 s. |
+
+- A round is the 6M rows in flight over the rate. Workers spent 39% of their time waiting for pulls and stages, each of which waits for the slowest of 24 servers.
+  With 6 servers and the same load for each, a quarter of the fleet reached about 6.3M examples/s, or 70%.
+- Overtaking reads and earlier grants were not measured separately on 24 servers. Together they raised the steady rate from 18.3 to 19.8M/s, on other machines.
+- The whole worker takes 23 us for an example, so busy workers would reach at most 83%.
+- **Untried:** a second request to the other replica when a pull is late; placing each shard's reads on fewer servers; 400 rounds for the largest jobs; exporting during the last rounds and then only the changed rows.

@@ -32,8 +32,15 @@ class Sample:
         return int((self.status.get("totals") or {}).get("example_count", 0))
 
     @property
-    def server_cpu_seconds(self) -> float:
-        return float(sum(server["cpu_seconds"] for server in self.status["servers"]))
+    def server_cpu_seconds(self) -> dict[str, float]:
+        return {server["name"]: server["cpu_seconds"] for server in self.status["servers"]}
+
+
+def sum_server_cpu_seconds(samples: list[Sample]) -> float:
+    """Sums the increases, because a server's total is 0 once it is lost or restarts."""
+    totals = [sample.server_cpu_seconds for sample in samples]
+    return sum(max(seconds - (earlier.get(name) or seconds), 0)
+               for earlier, later in itertools.pairwise(totals) for name, seconds in later.items())
 
 
 def sample_status(binary: str, start_time: float, has_ended: threading.Event,
@@ -71,8 +78,7 @@ def summarize_samples(samples: list[Sample]) -> dict[str, Any]:
             (later - earlier for earlier, later in itertools.pairwise(advance_times)), default=0),
         "steady_million_examples_per_second":
             steady_count / max(last.seconds - first.seconds, SAMPLE_INTERVAL_SECONDS) / 1e6,
-        "server_cpu_us_per_example":
-            (last.server_cpu_seconds - first.server_cpu_seconds) / steady_count * 1e6,
+        "server_cpu_us_per_example": sum_server_cpu_seconds(steady_samples) / steady_count * 1e6,
         "worker_cpu_us_per_example": usage["cpu_seconds"] / steady_count * 1e6,
         "sent_bytes_per_example": usage["sent_bytes"] / steady_count,
         "received_bytes_per_example": usage["received_bytes"] / steady_count,
