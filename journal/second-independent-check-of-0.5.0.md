@@ -18,6 +18,8 @@ The check covers the changes since 906986d1, and was made apart from the work on
 | Validation on workers gives the figures of `evaluate` | 8 warm starts with up to 7 faults: lost workers, servers, coordinators, submitters and copies, and replaced rows. Three more have slices, weights and bad rows, with two failovers or a submitter killed before its copy. | Both models' figures agree within 1e-6, or the command exits with 1 until the rows are restored |
 | The spare starts a lost unit | 5 workers with units of 15 s | 0.01 s after a kill and 0.8 s after a silence; exact sums |
 
+Six more histories and 2,000 more seeds passed at 0ec82a66, after the renames in `src`.
+
 Not checked: permits beyond their unit tests and the scenarios with large updates, the whole of `tools/check_mutations.py`, and a real loss of power.
 
 ## Planted violations
