@@ -31,8 +31,9 @@ def get_archive_path(release):
 
 
 def extract_archive(release, directory):
-    subprocess.run(["tar", "--no-same-owner", "-C", directory, "-xf", get_archive_path(release)],
-                   check=True)
+    """Omits etcd.pid, whose PID may now belong to an unrelated process."""
+    subprocess.run(["tar", "--no-same-owner", "--exclude=etcd.pid", "-C", directory, "-xf",
+                    get_archive_path(release)], check=True)
 
 
 def start_servers(start_spotps, group, directory, arguments=()):
