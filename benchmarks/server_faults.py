@@ -31,7 +31,11 @@ def start_fault(cluster: "LimitedCluster", fault: str) -> None:
 
 
 def is_settled(status: Any) -> bool:
-    return bool(status["under_replicated_shard_count"] + status["moving_shard_count"] == 0)
+    """Between two rounds of moves, no shard is moving either."""
+    return (status["under_replicated_shard_count"] + status["moving_shard_count"] == 0
+            and all(server["state"] == "drained" or server["state"] == "live"
+                    and server["share"] == 1 and server["replica_count"] > 0
+                    for server in status["servers"]))
 
 
 def count_copied_shards(status: Any) -> int:

@@ -16,6 +16,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A restored etcd backup gave a wrong model](store-rollback.md)
 - [One coordinator log never recovers by itself](minority-recovery.md)
 - [Removing another coordinator's learner](learner-revocation.md)
+- [Running etcd's supervisor in the simulation](supervisor-simulation.md)
 
 ## Scheduling
 
@@ -25,6 +26,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [A spare worker, and grants on request](spare-worker.md)
 - [The deep model on a fleet](deep-fleet.md)
 - [The deep night](deep-night.md)
+- [Where the deep night's time goes](deep-night-time.md)
+- [The start and the end of a large job](start-and-end.md)
 - [An attempt covers a run of units](runs-of-units.md)
 - [Assign early, grant late](splits.md)
 - [Parts of splits, for heavy models](split-parts.md)
@@ -63,6 +66,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Dense layers on the wire](dense-wire.md)
 - [Fewer bits for the deep model, with dither](dithered-wire.md)
 - [Reads that overtake updates](overtaking-reads.md)
+- [What limits pulls and pushes in 0.5.0](pull-push-limits.md)
 
 ## Workers and the network
 
@@ -85,6 +89,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Input speed](input-speed.md)
 - [Reading any range of any input](input-splitting.md)
 - [Bounded rereads: seekable copies instead of standby decoders](bounded-rereads.md)
+- [Slow links: bound every step in time, not in bytes](slow-links.md)
 - [Reading whole splits](splits-input.md)
 - [Parquet](parquet.md)
 - [Input with slow seeks](remote-input.md)
@@ -116,6 +121,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The reference of the deep model](deep-reference.md)
 - [Update rules for the deep model under delay](deep-update-rule.md)
 - [Fewer rounds for a large deep job](deep-rounds.md)
+- [The quality and speed of `dcn` with the defaults of 0.5.0](deep-quality-check.md)
 - [The rule of `dcn` for PyTorch models, `lr` and `fm`](custom-preconditioner.md)
 
 ## Jobs and operations
@@ -151,17 +157,21 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 
 ## Code and tests
 
+- [The size of the code in 0.5.0](code-size-of-0.5.0.md)
 - [One directory, library and namespace per component](component-layout.md)
 - [Nodes behind four interfaces](node-interfaces.md)
 - [The deterministic simulation](simulation.md)
 - [The independent check](independent-check.md)
 - [An independent check of restarts in place, deltas, zones and snapshots](independent-check-of-0.5.0.md)
 - [An independent check of overtaking reads, dither, seekable copies and validation on workers](second-independent-check-of-0.5.0.md)
+- [Compatibility of 0.5.0 with earlier releases](compatibility-of-0.5.0.md)
+- [The promises of 0.5.0, and what checks them](correctness-of-0.5.0.md)
 - [Finding intermittent test failures](intermittent-failures.md)
 - [Loosened and changed tests](loosened-tests.md)
 - [The code against the contracts of etcd, S3, the clouds and the file formats](external-contracts.md)
 - [Contradictions between the documents of 0.3.0](contradictions.md)
 - [Trying the product from its documents alone](new-user-trial.md)
+- [A trial of the manual of 0.5.0](manual-trial-0.5.0.md)
 - [The bugs of 0.3.0, and their fixes in 0.4.0](correctness-of-0.4.0.md)
 - [The time of CI](ci-time.md)
 - [A check of lost coordinator disks and of the status](coordinator-disk-check.md)
@@ -171,5 +181,6 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of the job record and the pinned validation rows](review-of-jobs-0.5.0.md)
 - [Review of the servers' admission and narrow rows for 0.5.0](review-of-servers-0.5.0.md)
 - [Review of evaluation, shared tables and the job queue for 0.5.0](review-of-evaluation-0.5.0.md)
+- [Review of the last changes of 0.5.0](review-of-the-last-changes.md)
 - [Workers predict a deep model's validation rows](validation-on-workers.md)
 - [Warm starts, restores and shard copies at size](transfer-rates.md)

@@ -33,3 +33,18 @@ The odd and the even runs came from two builds of this one commit, and their med
 A gain below that is not shown by three runs each.
 
 The job used 6.7 of its 16 cores on average, so the baseline is limited by waiting, not by CPU.
+
+## Version 0.5.0
+
+`feab5919` alternated with the baseline, and then with release 0.4.0 on another machine. Both were idle and had 32 virtual Zen 3 CPUs.
+Each commit had one warm-up run and its benchmark's default worker count, which is now 8. Both commits of a pair read the same files.
+
+| Commit | Start to exit, s | Median | Median CPU time, s | Log-loss against sequential |
+|---|---|---|---|---|
+| The baseline | 8.17, 8.71, 8.58, 10.01, 11.25 | 8.71 | 55.3 | -0.048% to -0.026% |
+| `feab5919` | 2.40, 2.42, 2.58, 4.99, 2.77 | 2.58 | 30.2 | -0.008% to +0.006% |
+| 0.4.0, `c943701` | 2.57, 2.33, 2.31, 2.56, 2.60, 2.71, 2.64 | 2.57 | 31.1 | -0.011% to -0.005% |
+| `feab5919` | 2.33, 2.59, 2.42, 2.59, 2.58, 2.57, 2.47 | 2.57 | 30.6 | -0.009% to -0.003% |
+
+So 0.5.0 is 3.4 times as fast as the baseline, and as fast as 0.4.0. The run of 4.99 s took the usual CPU time. Its export took 0.72 s instead of 0.12,
+and that of the baseline's run before it 0.61 s, which suggests a slow disk; the disk was not measured.

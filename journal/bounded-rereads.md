@@ -53,7 +53,7 @@ Its code is that of the parent of the commit "Convert long remote compressed fil
 ## What is worse
 
 - A long file whose copy a worker cannot read can be [decoded from its start](bugs/remote-gzip-reread-from-start.md).
-- Nothing is paced, so [a slow link](bugs/takeover-slow-beside-later-files.md) delays a streamed file, or a copy in a bucket, as it does plain text.
+- Nothing was paced, so a slow link delayed a streamed file, or a copy in a bucket, as it did plain text. [That is now fixed for all formats](slow-links.md).
 
 ## Without a readable copy
 

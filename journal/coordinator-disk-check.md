@@ -25,7 +25,7 @@ Jobs of each of the four releases waited beside two empty directories after the 
 | A copy of the survivor, made after `recover` and before a second coordinator joined; two empty | Started by itself, without 20 acknowledged commits. That period lasts until a machine is replaced, and is a likely time for a backup. | **Fixed:** only a sole voter's log without keys needs no operator. A restart in that period now needs `recover` again. |
 | One old, one empty, one lagging | Starts by itself. In all three runs a server contradicted the log, and the job paused. | A documented limit. Requiring three logs would stop every power loss that costs one disk. |
 | The same, and the empty one is mounted, as the paused submitter advised | The disk joined, and its log, the only one with 8 acknowledged commits, was deleted. | **The advice is replaced:** stop all coordinators, and recover from that disk. That keeps every commit. Retaining the log was not built: a joining member does not inspect it. |
-| Three empty | A new cluster, as in 0.4.0 | [A known issue](bugs/three-empty-disks-start-a-new-cluster.md) |
+| Three empty | A new cluster, as in 0.4.0 | [Fixed later](bugs/three-empty-disks-start-a-new-cluster.md) |
 
 ## Status
 

@@ -44,4 +44,15 @@ In `simulate_delay`, gradients were scaled linearly over the job, after the usua
 | 0.5 | 93.8 to 101.7 | 0.94 to 1.02 | 91.8 to 99.0 |
 | 0.05 | 62 to 88 | 0.92 to 1.17 | 66 to 81 |
 
-On a drifting log, the newest rows matter most, so this was not kept. It suggests that `dcn`, and its reference, would gain on such logs from rates that do not fall to almost 0. That is untried, as is whitening the factors' gradients.
+On a drifting log, the newest rows matter most, so this was not kept. It suggests that `dcn`, and its reference, would gain on such logs from rates that do not fall to almost 0. That is untried.
+
+**Centering and whitening do not help either.** They were tried in a copy of the sequential reference, since the misses have no delay. Centering subtracts 0.9 of a moving mean over 512 rows: of the residual for `lr`, and of the
+factors' gradient for `fm`. Whitening uses one matrix for all fields. Each cell is the share of the unchanged reference's gain that is kept, in percent, at the best of five rates (`fm`: three); one run for each seed.
+
+| Input | Centering | Over 8,192 rows | Whitening |
+|---|---|---|---|
+| `lr`, `click_farm`, 800,000 rows, eight seeds | 91 to 106, mean 98.0 | 95 to 106, mean 99.3 | |
+| `fm`, that with pairs, 1.5M rows, three seeds | 89 to 95 | | 95 to 100 |
+| `fm`, `interactions` with 3% clicks, 1.5M rows, three seeds | 101 to 103 | | 99 to 102 |
+
+Centering also moves `lr`'s predicted clicks to between 0.86 and 1.20 of the reference's, probably because the intercept then follows the drift almost alone. So both models keep their rule and their speed.

@@ -125,3 +125,16 @@ with 6 workers took these figures in three alternating runs:
 | Commit `da696094`, before [the faster window step](window-step.md) | 247,000 (247,000-253,000) | 2,100 (2,040-2,110) | 0.4276-0.4285 |
 
 That is 105 us of CPU time for each example, with the workers computing for 80% of their time. At this cost, 800 such cores would train 7.6M examples/s.
+
+## Version 0.5.0
+
+`train --model dcn --workers 7 --servers 3` read 20M rows of `generate --seed 1 --pairwise --higher-order` in 16 files, on an idle virtual machine of 32 Zen 3 CPUs.
+The commits alternated, without a warm-up run. The log-loss is that of `predict` on 500,000 held-out rows, outside the timed part.
+
+| | Start to exit, s | CPU s | Log-loss |
+|---|---|---|---|
+| The baseline | 100.6, 86.6, 85.9 | 2,293, 2,112, 2,087 | 0.42930, 0.42713, 0.42769 |
+| `feab5919` | 69.0, 67.3, 67.9 | 1,554, 1,541, 1,524 | 0.42356, 0.42334, 0.42329 |
+
+By the medians, 0.5.0 is 1.28 times as fast, with 27% less CPU time and a log-loss that is 1.0% lower. It keeps 23 of the 32 CPUs busy.
+In the first pair, the virtual CPUs waited for the host's for 45 s and 23 s in all; in the others for at most 9 s.

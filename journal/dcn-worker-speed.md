@@ -99,7 +99,15 @@ An attempt still takes 180 ms from its pull's end to its push, for about 100 ms 
 
 ## Peers
 
-TensorFlow's best batches were 4,096 and 8,192 rows, of 2,048 to 16,384; PyTorch's were 1,024 and 2,048, of 512 to 2,048. [benchmarks.md](../docs/benchmarks.md#the-deep-model) has the results.
+TensorFlow's best batches were 4,096 and 8,192 rows, of 2,048 to 16,384; PyTorch's were 1,024 and 2,048, of 512 to 2,048.
+These are thousands of examples per CPU-second, in all processes, on 4 cores of the loaded Xeon, with `train --model dcn --workers 1`. [benchmarks.md](../docs/benchmarks.md#the-deep-model) has later results.
+
+| Job | spotps | TensorFlow 2.19 `ParameterServerStrategy` | PyTorch 2 Hogwild |
+|---|---|---|---|
+| AMX, 4M rows, five epochs; two runs between three of each peer | 32, 31 | 14, 15, 17 | 18, 20, 23 |
+| AMX, 4M rows; two rounds at a lighter load | 29, 26 | 23, 19 | 33, 26 |
+| AVX2, 4M rows; one round | 12 | 9.7 | 10 |
+
 They depend on the job's size, since a small job needs short runs for its quality, and on the machine's load: TensorFlow varied from 13,600 to 23,000 examples per CPU-second.
 
 ## Start and end

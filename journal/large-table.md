@@ -81,3 +81,21 @@ pays for the first touch of those files' pages, so only its uniform phase shows 
 
 What is left is to write fewer bytes. Checkpoints are 10 of the 30; a WAL limit of four times the rows would
 save 5, and double the disk space and the restart time. Keys are 16 of the WAL's 20, and do not compress.
+
+## An hour with narrow rows
+
+`scarce_resources --bfloat16 --rows 18000000 --keys-per-unit 25000 --disk-mib 4400 --clocks 14000 --seconds 3600` at `788dc84c`: 1.15 billion parameters on four servers with disks of `2R + 2 GiB`,
+which was all the space we had. It is one run, on 2 cores of an overloaded machine. Six times, a table of 300,000 rows ran beside it on the same cores and disk.
+
+| | Large table | Small table |
+|---|---|---|
+| M keys/s in each overlap | 0.60, 0.45, 0.60, 0.52, 0.48, 0.24 | 0.61, 0.48, 0.61, 0.56, 0.54, 0.25 |
+| Servers' CPU time for a key there, ns | 985, 1,079, 992, 1,084, 1,160, 1,654 | 750, 813, 719, 838, 861, 1,052 |
+| Disk bytes for each pushed byte | 3.41 to 3.45 in each 10 minutes | 2.6 |
+
+The hour averaged 0.78M keys/s and wrote over 3,700 bases, without an eviction, beside a snapshot every 10 minutes. All 18M rows were exact; 5% of them had reached the limit of 256, above which 16-bit sums are not checked. It wrote no delta, because most rows change in each cycle. The two jobs slowed each other, so their rates
+(89% to 99%) flatter the large one; by the servers' CPU time it has 64% to 77% of the small one's rate, 75% in the median.
+
+**Where the disk is the limit, the target of 70% is missed.** On 24 idle cores and one disk, [5 billion parameters](transfer-rates.md#pacing-the-checkpoints-of-new-replicas) ran at a median of 1.2M keys/s (0.8 to 2.3)
+in twelve intervals of 15 s, and the small table at 4.6M (4.5 to 5.4): about 26%. A key took 1.2 to 1.8 us of the servers' CPU time against 0.93 to 1.0, so they were mostly idle.
+The small job wrote 1.5 GB/s into 3 GB of files, and the large one about 0.55 GB/s into 50 GB, as [measured before](#results). Even on equally fast disks, 3.4 bytes against 2.6 allow only 76%.

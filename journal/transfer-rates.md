@@ -59,3 +59,45 @@ The 24 servers shared one disk. Their warm start wrote 17 GB directly after the 
 
 **On a fleet,** at `5b5931c9`: whether that holds at full size needs 24 machines of 32 GiB. One run, with 30 workers, TLS and MinIO on 16 machines; [benchmarks.md](../docs/benchmarks.md#a-table-of-40-billion-parameters) has the figures.
 The plain copy was 144 objects of 309 MB, six at a time from each of 24 machines. Its download took 39 s on all but one machine, which took 83 s.
+
+## Pacing the checkpoints of new replicas
+
+**Problem.** A saturated disk is shared by requests in flight. Four threads that wrote and synced 1 MiB, like WALs, got 640 to 1,140 MiB/s on a loaded machine's disk.
+Beside 16 threads that wrote or read like checkpoints they got 100 to 180, which is the 15% to 20% [above](#the-rate-during-a-drain). While 1.5 GiB were unlinked they got 16 to 52, with waits of up to 0.6 s: that file system is mounted with `discard`.
+
+Each server then got an emulated disk of 20 MB/s (`--disk-speed`). A restarted server's four checkpoints slowed its WAL so much that it was evicted, and its 12 shards were copied after all.
+
+| Option | Verdict |
+|---|---|
+| An I/O priority | Not built. It orders only the guest's queue, and a virtual disk accepts all requests at once. |
+| A third of the WAL's bytes | Not built alone. A WAL that is bound by latency always writes, but few bytes, so redundancy would wait on an idle disk. |
+| A quarter of the time | Not built alone. A chunk's time includes its wait behind the WAL, so it would get far less than a quarter of a saturated disk. |
+| Either of the two, whichever allows a chunk first, and no limit while the WAL is idle | Kept |
+| The same for regular checkpoints | Not built. On a disk of `2R` they must write as much as the WAL. |
+
+**Result.** `scarce_resources --bfloat16 --rows 12000000 --disk-mib 3604 --disk-speed 125 --workers 6 --steady-seconds 14 --faults restart lost-disk join drain` in tmpfs, on 8 idle cores.
+The versions alternated three times, every sum was exact, and no server was evicted. The job is bound by those disks, at 0.84 to 1.08M keys/s.
+
+| Share of the rate; seconds until settled | `44ac03b9` | `97901a5a`, paced |
+|---|---|---|
+| Restart, which copied no shard | 63%, 71%, 71%; 16 to 20 | 97%, 97%, 94%; 22 |
+| Lost disk | 82%, 77%, 84%; 13 to 22 | 88%, 90%, 92%; 29 to 31 |
+| Join | 96%, 99%, 98%; 11 to 12 | 117%, 109%, 109%; 13 |
+| Drain | 60%, 60%, 63%; 4 | 70%, 75%, 80%; 7 to 10 |
+| Longest gap between commits, s | 5.0, 0.2, 1.1 | 0.2, 0.2, 0.2 |
+
+**Cost.** Pacing saves no write. On a saturated disk, redundancy returns later and a drain takes up to 2.7 times as long. Since those runs, a replica without a synced partner is exempt, because commits may wait for it.
+
+At 20 MB/s, healthy servers were also evicted during regular checkpoints, with and without pacing: a WAL write then waits several hundred milliseconds, which counts as a stall. That was not seen at 125 MB/s.
+
+**On one real disk it gains nothing that we could measure.** The other 24 cores ran 5 billion parameters on four servers, with `--rows 78125000 --keys-per-unit 25000 --workers 12 --disk-mib 12182`:
+
+| Restart, which copied no shard | `44ac03b9` | Paced |
+|---|---|---|
+| Share of the preceding 15 s | 101%, 71%, 105% | 96%, 46%, 103% |
+| Seconds until settled | 110, 116, 113 | 124, 135, 133 |
+| Longest gap, s | 1.3, 1.9, 2.8 | 1.5, 2.5, 1.5 |
+
+Without a fault the rate varied between 0.7M and 3.5M keys/s, which exceeds these differences. A restart reads up to 12 GB from the disk that the others write to, and those reads are not paced.
+The limit of 300 s for a run was too short: no sum was checked at this size, no join or drain ran, and only one lost disk did, unpaced. It kept 43% for 70 s, with a gap of 16.6 s.
+The benchmark deletes that server's files on the same disk, so the discards are suspected; we did not confirm that.

@@ -37,4 +37,4 @@ Single runs of the night, with 2M rows in one Parquet file on one machine:
 | Direct uploads, after a restart of all servers | 7 s after the last warning about a replay, and 3.4 s before the export's end |
 | `--init-model` | The training waited for 3.5 s. The servers were idle for 2 s of that, presumably while 31 workers read the one file. |
 
-Untried: reading the chunks during the load, which would remove those 2 s.
+Workers [now read their chunks during the load](start-and-end.md), and prefer the copy to long row groups.

@@ -22,7 +22,7 @@ class Mutation:
     path: str
     original: str
     replacement: str
-    combines_faults: bool = False  # Selects the seeds of `simulate --combined`.
+    flag: str = ""  # The option of `simulate` that selects the kind of run.
 
 
 MUTATIONS = [
@@ -249,14 +249,14 @@ MUTATIONS = [
         "is_well_placed && is_rebalancing &&\n"
         "        std::ranges::all_of(shard.retired_server_ids(), is_available)",
         "is_well_placed && (is_rebalancing || true)",
-        combines_faults=True,
+        flag="--combined",
     ),
     Mutation(
         "fdatasync of a delta",
         "src/server/storage/checkpoint_directory.cc",
         "RETURN_IF_ERROR(writer.sync_file());",
         "if (!get_shard_files(shard).unfinished.is_delta) RETURN_IF_ERROR(writer.sync_file());",
-        combines_faults=True,
+        flag="--combined",
     ),
     Mutation(
         "a merge removes the deltas before its base is durable",
@@ -264,7 +264,99 @@ MUTATIONS = [
         "unfinished.position = position;",
         "if (!is_delta) RETURN_IF_ERROR(remove_deltas_before(shard, UINT64_MAX));"
         "unfinished.position = position;",
-        combines_faults=True,
+        flag="--combined",
+    ),
+    Mutation(
+        "etcd: a new member votes at once",
+        "src/etcd/etcd_client.h",
+        "request.set_is_learner(true);",
+        "",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a restarted member keeps its identity",
+        "src/etcd/supervisor/cluster_join.cc",
+        "RETURN_IF_ERROR(remove_own_member(quorum, member, count_voters(list)));",
+        "etcd_pb::MemberAddResponse same; *same.mutable_members() = list.members();"
+        "*same.mutable_member() = member; return same;",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a bootstrap takes any log",
+        "src/etcd/supervisor/log_selection.cc",
+        "*std::ranges::max_element(reports, {}, get_rank)",
+        "*std::ranges::max_element(reports, {}, [&](auto& e) { return get_rank(e).first; })",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: one log is used without `spotps recover`",
+        "src/etcd/supervisor/log_selection.cc",
+        "if (is_accepted) return {};",
+        "return {};",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a bootstrap does not wait for a silent coordinator",
+        "src/etcd/supervisor/peer_client.cc",
+        "if (state_.get_lost_addresses().contains(address)) continue;",
+        "continue;",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a bootstrap does not wait for the inspection of every log",
+        "src/etcd/supervisor/log_selection.cc",
+        "if (!report.is_inspected()) {",
+        "if (false) {",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a log with a partial import is used",
+        "src/etcd/supervisor/log_inspection.cc",
+        "if (!records.is_initialized()) {",
+        "if (false) {",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a start deletes the earlier directories",
+        "src/etcd/supervisor/member_directories.cc",
+        "if (directory.is_voter) continue;",
+        "",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a write is acknowledged before its commit index is stored",
+        "src/etcd/durable_client.cc",
+        "if (header.revision() > flushed_revision_) {",
+        "if (false) {",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a single voter acknowledges writes",
+        "src/etcd/membership_records.h",
+        "kMinVoterCount = 2;",
+        "kMinVoterCount = 1;",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a dead learner is never removed",
+        "src/etcd/supervisor/cluster_join.cc",
+        "if (waited_time < learner_timeout_) {",
+        "if (true) {",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a disk joins another cluster",
+        "src/etcd/supervisor/peer_client.cc",
+        "if (identity_.is_of_other_cluster(*records)) continue;",
+        "",
+        flag="--membership",
+    ),
+    Mutation(
+        "etcd: a disk starts another cluster",
+        "src/etcd/supervisor/log_selection.cc",
+        "report.has_log() && report.log().records().cluster_id() != cluster_id,",
+        "cluster_id == 0,",
+        flag="--membership",
     ),
 ]
 
@@ -276,13 +368,12 @@ def copy_tracked_files(target_directory: Path) -> None:
         shutil.copy(REPOSITORY / name, target_directory / name)
 
 
-def find_failure(tree: Path, seed_count: int, job_count: int,
-                 combines_faults: bool = False) -> str | None:
+def find_failure(tree: Path, seed_count: int, job_count: int, flag: str) -> str | None:
     """Builds and runs the simulation, and returns the first failing seed's line."""
     build = ["cmake", "--build", "build", "--target", "simulate", "-j", str(job_count)]
     subprocess.run(build, cwd=tree, check=True, stdout=subprocess.DEVNULL)
     options = [f"--count={seed_count}", f"--threads={job_count}", "--max-failures=1"]
-    options += ["--combined"] if combines_faults else []
+    options += [flag] if flag else []
     result = subprocess.run([tree / "build/simulate", *options], capture_output=True, text=True)
     return result.stdout.splitlines()[0] if result.returncode != 0 else None
 
@@ -293,7 +384,7 @@ def check_mutation(tree: Path, mutation: Mutation, seed_count: int, job_count: i
     if source.count(mutation.original) != 1:
         sys.exit(f"{mutation.path}: expected one occurrence of {mutation.original!r}")
     path.write_text(source.replace(mutation.original, mutation.replacement))
-    failure = find_failure(tree, seed_count, job_count, mutation.combines_faults)
+    failure = find_failure(tree, seed_count, job_count, mutation.flag)
     path.write_text(source)
     print(f"{mutation.name}: {'caught by ' + failure if failure else 'NOT CAUGHT'}", flush=True)
     return failure is not None
@@ -303,15 +394,20 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, default=20_000, help="most seeds for each mutation")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="cores to use")
+    parser.add_argument("--match", default="", help="only the mutations whose name has this text")
     arguments = parser.parse_args()
+    mutations = [mutation for mutation in MUTATIONS if arguments.match in mutation.name]
+    if not mutations:
+        sys.exit(f"--match is {arguments.match!r}, which no mutation's name contains")
     with tempfile.TemporaryDirectory(prefix="spotps-mutations-") as directory:
         tree = Path(directory)
         copy_tracked_files(tree)
         configure = ["cmake", "-B", "build", "-G", "Ninja", "-DSPOTPS_BUILD_TESTS=ON"]
         subprocess.run(configure, cwd=tree, check=True, stdout=subprocess.DEVNULL)
-        if failure := find_failure(tree, arguments.seeds, arguments.jobs):
-            sys.exit(f"the unmodified code fails: {failure}")
-        caught = [check_mutation(tree, m, arguments.seeds, arguments.jobs) for m in MUTATIONS]
+        for flag in sorted({mutation.flag for mutation in mutations}):
+            if failure := find_failure(tree, arguments.seeds, arguments.jobs, flag):
+                sys.exit(f"the unmodified code fails: {failure}")
+        caught = [check_mutation(tree, m, arguments.seeds, arguments.jobs) for m in mutations]
     return 0 if all(caught) else 1
 
 

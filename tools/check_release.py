@@ -27,6 +27,10 @@ def print_names(prefix, value):
     print(prefix)
     if inspect.isfunction(value):
         print(*(f"{prefix}.{name}" for name in inspect.signature(value).parameters))
+    for subclass, base in zip(value.__mro__, value.__mro__[1:]) if inspect.isclass(value) else []:
+        if "**" not in str(inspect.signature(subclass.__init__)):
+            break
+        print_names(f"{prefix}.__init__", base.__init__)  # It receives the other keywords.
     for name in dir(value) if inspect.isclass(value) else []:
         if not name.startswith("_") or name == "__init__":
             print_names(f"{prefix}.{name}", getattr(value, name))

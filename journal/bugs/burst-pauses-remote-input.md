@@ -24,3 +24,15 @@ that delays each request by 30 ms. The first figure is that of release 0.3.0.
 | Parquet without lists | 9.3, 10.4 | 518, 952 | 51, 81 |
 | Parquet with lists, 200,000 rows each | 10.7, 16.0 | 516, 993 | 66, 289 |
 | Parquet with lists, 20,000 rows each | 9.6, 19.1 | 478, 1,042 | 64, 292 |
+
+**Why it stays open in 0.5.0:** a fix exists, but each one changes the commit protocol or the meaning of a model. None was built.
+
+| Option | Obstacle |
+|---|---|
+| Scan all input | Only decoding finds distinct keys and crossed features, so the submitter would read the whole input before each job. |
+| Larger pushes | Any limit leaves a longer burst, and a server must hold the whole stage. |
+| Skip the rows or keys that do not fit | The job would continue with a model of other data. Integer sums would be wrong. |
+| A worker commits a unit in several pushes | The log's only commit point is one record for each unit, which exactly-once and the history check rely on. |
+| A resume divides the remaining units | It is correct, and the smallest of these. It needs a change of the unit-to-row mapping in a running job, which the log, snapshots and `commits.tsv` lack. |
+
+The job loses no commit, and its error names the remedy. But that remedy, a smaller `--unit-size`, starts a new job.

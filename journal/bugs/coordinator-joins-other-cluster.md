@@ -4,15 +4,15 @@
 - **Severity:** 1
 - **Area:** Commit log
 - **Found by:** the tester of the protocol
-- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_other_cluster_at_a_peer_address_is_not_joined`, `tests/cluster/coordinators/test_coordinator_recovery.py::test_foreign_disk_joins_both_peers_and_keeps_its_log`
+- **Test:** `tests/cluster/coordinators/test_coordinator_recovery.py::test_other_cluster_at_a_peer_address_is_not_joined`, `tests/cluster/coordinators/test_coordinator_recovery.py::test_foreign_disk_waits_and_keeps_its_log`
 
 After a power loss, one coordinator's address belonged to a second cluster for a few seconds. The other two joined that
 cluster's etcd and deleted their logs, and later outvoted the third. Any initialized etcd with a quorum was accepted.
 
 Every seed now writes an identity as its first key: `--coordinators`, the cluster ID and its branches. A member
 directory stores that identity too. A join, and each connection of the store, require the same addresses and a history
-that continues the coordinator's own. A disk of another cluster may still join, as any disk may, but only if both peers
-serve one cluster; its log is then renamed to `retained-member-*`. The check for a superseded seed had the same mistake.
+that continues the coordinator's own. A disk of another cluster could still join if both peers
+served one cluster, [until that lost commits](three-empty-disks-start-a-new-cluster.md). The check for a superseded seed had the same mistake.
 
 Two clusters with identical `--coordinators` cannot be told apart by a coordinator with an empty disk. Servers and
 workers compare [an ID in the log](other-cluster-stops-servers-and-workers.md).

@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** `large_updates` of `tools/check-history`
-- **Test:** `tests/cluster/servers/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate`
-- **Known issue:** If all servers of an overloaded machine are killed every few seconds, their replays accumulate, but commits once stopped for 12 s.
+- **Test:** `tests/cluster/servers/test_repeated_restarts.py::test_interrupted_replays_of_the_wal_accumulate`; its case with shorter runs is expected to fail
+- **Known issue:** If all servers of an overloaded machine are killed every few seconds, their replays accumulate, but commits have stopped for up to 47 s.
 
 The scenario kills all four servers every 4.1 s. At 6a26d0f6, three concurrent clusters on 5 cores of an overloaded machine all missed its limit of 10 s:
 after the resume, the clock stood still for as long as the kills lasted, up to 105 s. Alone on 9 shared cores, two bounds passed and one stalled for 10.1 s,
@@ -53,3 +53,16 @@ After the fix, one of three runs of `large_updates` on an overloaded machine [st
 
 On an idle 32-core machine, with six clusters at once, all three bounds passed with two seeds at `7e11a44d`; the longest stall was 3.5 s. What remains needs a machine
 on which a restart takes longer than the interval between the kills.
+
+With [paced checkpoints](../transfer-rates.md#pacing-the-checkpoints-of-new-replicas), `large_updates` ran unchanged on 4 cores of a shared machine. No run had a wrong value. Both failures were at the resume,
+while other jobs used the same cores:
+
+| Bound | Machine's load | Longest stall, s |
+|---|---|---|
+| 0 | 130 to 250 | **46.8** |
+| 1 | 130 to 250 | 3.2 |
+| 3 | About 250 | **34.6** |
+| 0, without those jobs | About 105 | 5.9 |
+| 3, without those jobs | About 80 | 2.5 |
+
+The first two ran before shards without a synced replica were exempt from the pacing. A server holds its rows in memory, so no pull is answered before a whole replay; the expected failure shows that limit.

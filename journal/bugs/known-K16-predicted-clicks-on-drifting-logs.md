@@ -19,6 +19,6 @@ rows gives 0.89 to 1.04, and a prior four times as strong 0.94 to 1.04, so each 
 Replacing the searched accumulator by 1, with the rate divided by its fourth root, puts six seeds within 2.1%. The other two rise to 1.06 and 1.08 and keep
 92% and 97%, and seven lose gain, so that was not kept either. The reference itself is this sensitive: on the test's seed, its next rate keeps 99.4% of the gain and predicts 0.949 of the clicks.
 
-[A rate that falls over the job](../custom-preconditioner.md#lr-and-fm), as in `dcn`, loses gain on these logs.
+[The falling rate, centering and whitening](../custom-preconditioner.md#lr-and-fm) of `dcn` lose gain on these logs.
 
 **Cost:** none.

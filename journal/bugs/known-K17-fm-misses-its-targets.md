@@ -26,6 +26,6 @@ Also tried: a second round of the factors' search with longer steps of the accum
 cases of 200M rows, and the comparison of `lr` with Vowpal Wabbit, were not run again. [The
 extrapolation for rare keys](search-ignores-rare-keys.md) has no counterpart for factors yet.
 
-[A rate that falls over the job](../custom-preconditioner.md#lr-and-fm), as in `dcn`, loses gain on these logs.
+[The falling rate, centering and whitening](../custom-preconditioner.md#lr-and-fm) of `dcn` lose gain on these logs.
 
 **Cost:** the search of such a job takes up to four times the time and memory: 3 s and 360 MiB more on 900,000 rows.

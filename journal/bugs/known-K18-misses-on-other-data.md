@@ -19,6 +19,6 @@ accumulator repairs that seed and [breaks two others](known-K16-predicted-clicks
 misses the drift of another, which falls from 105.5% to 91.6%. A prior four times as strong gives it 98.0%, and makes six of the other seven
 worse. Converting the searched accumulator into a lower rate gives it 100.1%, and makes all seven worse. None was kept.
 
-[A rate that falls over the job](../custom-preconditioner.md#lr-and-fm), as in `dcn`, loses gain on these logs.
+[The falling rate, centering and whitening](../custom-preconditioner.md#lr-and-fm) of `dcn` lose gain on these logs.
 
 **Cost:** none.

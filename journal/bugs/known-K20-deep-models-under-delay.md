@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Built-in models
 - **Found by:** the benchmark of deep models
-- **Test:** `tests/cluster/clients/test_deep_model_quality.py::test_deep_model_meets_quality_target_under_delay` (a long test; never run to its end)
+- **Test:** `tests/cluster/clients/test_deep_model_quality.py::test_deep_model_meets_quality_target_under_delay` (a long test; passes with the default units, and has never run to its end with 1,600 pushes)
 - **Known issue:** No search chooses a custom deep model's rates, and its quality with about 1,600 pushes in flight has only been emulated.
 
 At a delay of about 1,640 commits, DeepFM was [0.74% to 0.89% above a sequential run](../dense-optimizer.md),
@@ -34,7 +34,8 @@ two settings at which clusters had 0.4304 and 0.4277. Single runs on the test's 
 So rates that `--table` accepts meet the target in the emulation. They also gain 1% on an input with 100 times the keys. The defaults were not changed: lower embedding rates
 [lose up to 2% on other inputs](../dense-optimizer.md#wrong-guesses), and Muon's rate of 5 passes by less than the emulation's error. Checking that rate on clusters with real data is left to try.
 
-`Dense` now [preconditions linear layers](../custom-preconditioner.md). In an emulation of the full delay, the loss falls from 0.4305 to 0.4279, which meets the target. With 46 units held in flight, a cluster
-had 0.4270. The long test has still not run to its end.
+`Dense` now [preconditions linear layers](../custom-preconditioner.md). In an emulation of the full delay, the loss falls from 0.4305 to 0.4279, which meets the target. The long test now has a second case, with the default units and 46 of them held in flight,
+which are as many rows. It passed with 0.42683 against the sequential 0.42639 (+0.10%), at a mean delay of 32 units and without revocations. A default job has 1,600 pushes in flight only with far more rows.
+That case still has 33 times the units of this one, which took 14 minutes on loaded cores, so it was not run.
 
 **Cost:** one product with blocks of 128 columns for each layer and unit, as much arithmetic as about 40 rows.

@@ -36,6 +36,12 @@ In the run with 15.7 s, the stopped server was declared lost only after 28 s, be
 a server whose bytes progress is not evicted. With 800 simulated workers and 24 saturated servers, commits resume 1.6 s after the loss of the active coordinator's machine, and no healthy server is evicted.
 The test above was not run again, and neither were the 800 machines.
 
+With real processes, 100 workers with units of 0.25 s and 8 servers with disks of 1.5 MB/s committed about 185 of a possible 400 units a second. In two runs, stopping the active
+coordinator's machine stopped commits for 1.9 s, with one failover and no healthy server evicted. They had four cores under `chrt -r 1`, which 800 workers would not fit.
+
+On 200 machines with 800 real workers and 24 saturated servers, cutting off the active coordinator's own machine stopped commits for 2.1 s, and evicted no server (one run at `feab5919`).
+Seventeen seconds after its link returned, and just after those workers were killed, the new coordinator resigned because "servers or workers cannot reach" it. The cause was not traced.
+
 Still open: a coordinator that lacks CPU time is replaced or resigns, so each of the last five runs had one to three failovers beyond the injected one. The eviction after 52 s was not reproduced.
 The simulated packet loss of `DegradedMachineTest` left at least 93% of the rate with 28 other seeds. With five workers, as in that run, seven seeds evicted the server within 4 s.
 

@@ -20,7 +20,9 @@ and the active coordinator alone 78%. Too few of its replies to the standbys wer
 | Late pings and a drop in the rate | Not built: with loss on all links, the coordinators would resign in turn. | |
 | Each standby also pings the other, and both find the leader late much more often (chosen) | 92% to 96% at 5%, and 73% to 89% at 2%, in 13 seeds | Resigns after 13 s; 85% of the 30 s, and 95% of the last 15 s |
 
-Still open: at 2%, the leader has about four delays in 10 s, and the rule needs five. A lower limit was not tried, because an overloaded machine causes a few too.
+Still open: at 2%, the leader has about four delays in 10 s, and the rule needs five. Counting over 30 s, with a limit of 5.5 delays,
+kept 85% in the test, which expects 88%, and was not kept. Ten pings a second take that long to show so few losses. A still lower limit would also act on the few delays of
+an overloaded machine. More evidence exists in the kernel's retransmission counts of the workers' connections, which the transport and the simulation do not report; that was not tried.
 
 The comparison also made [leaders on overloaded machines resign](overloaded-leaders-resign-in-turn.md).
 

@@ -5,7 +5,7 @@
 - **Area:** Reassignment
 - **Found by:** the independent check of histories (K27, K37)
 - **Test:** `tests/cluster/workers/test_history.py::test_shuffled_job_with_little_memory_finishes_under_frequent_faults` (with SPOTPS_LONG_TESTS=1), `tests/cluster/workers/test_history.py::test_read_ahead_that_is_lost_with_the_coordinator_is_repeated_in_time` (likewise), `tests/unit/scheduler/scheduler_checkpoint_test.cc::ReadAheadThatIsLostWithTheCoordinatorIsAssignedAgain`, `tests/cluster/input/test_reassignment.py::test_scan_with_little_memory_fetches_small_row_groups_whole`
-- **Known issue:** With remote input, about 16 MiB of `--input-memory-mib`, and workers and coordinators that fail every few seconds, a slow or repeatedly lost read can take over 10 s to replace.
+- **Known issue:** With remote input, about 16 MiB of `--input-memory-mib`, and workers and coordinators that fail every few seconds, a read that meets several faults in a row, or lacks CPU time, can take over 10 s to replace.
 
 `tools/check-history --scenarios paused_splits` had reassignments of 10.4 s and 76 s. With
 [urgent units](aborted-run-prepared-last.md), its shuffled run, with the bound 1, still did not end in 400 s.
@@ -55,3 +55,38 @@ assignment in the first 0.5 s after a failover. A job with splits logs up to 50 
 At commit 01325cc6, one run of the bound 1 beside three other clusters on six cores had a reassignment of 16.1 s, and its oldest unit waited 33.2 s. Its values were right.
 
 [Seekable copies](../bounded-rereads.md) do not apply, since the shuffled job reads Parquet. With them, one run of the bound 1 on a machine with a load of 100 to 195 had a reassignment of 23.8 s, and its oldest unit waited 14.3 s.
+
+**In 0.5.0,** the workers' logs of the late cases showed three more causes:
+
+| Cause | Change |
+|---|---|
+| A worker ran a scan for older units beside one for later units. They shared a prefetch of 2 MiB, and each took twice as long. | The later scan is cancelled, and its units join the older one or follow it. |
+| A tenth of the requests lose their connection, and each then waited 25 to 50 ms, with the whole scan behind it. A scan took 2.0 s instead of 1.0 s. | A request whose connection breaks is repeated at once, the first time. |
+| A hung read moved three times, each time to a worker whose memory was full of older units, and was repeated after 10.6 s. | Such a worker prepares its first run beyond the budget, so it keeps one run and no reader. |
+
+Three clusters ran the bound 1 together on four cores, at a load of about 140, once for each seed:
+
+| Code | Seed 1 | Seed 2 | Seed 4 |
+|---|---|---|---|
+| Before | 15.0 s | 10.6 s | |
+| The changes, but only a scan of under 4 MiB of rows is cancelled | 11.5 s | 7.9 s | 12.5 s |
+| The changes | 9.8 s | 8.5 s | 7.9 s |
+
+In the last row, the workers' input threads ran for 60 s and waited 462 s for a CPU (`schedstat`). A scan needs 0.5 s of CPU time, and alone takes 1.1 to 1.2 s with the store's faults.
+An early second reader for every retry that follows a committed unit, which would survive a failover, made `split_ablations` up to 6% slower, and was not kept.
+
+A later run failed with 13.3 s. In the probable cause, a successor assigned the oldest unit as a first read, which gets no early second reader. That read now counts as a retry
+(`OldestReadGetsASecondReaderEarlyOnlyAfterAFailover`). These are all runs after the table above:
+
+| Code | CPU of the input threads | Bound 1 | Bound 0 | Bound 3 |
+|---|---|---|---|---|
+| Without that rule | 8% of their runnable time, at a load of 180 to 220 | 13.3 and 26.2 s | 5.7 s | 9.6 s |
+| With it | 5%, at a load of 220 | 29.2 s, and one run that did not end in 400 s | | |
+| With it, under `chrt -r 1` on four cores | 32%, measured in the first two | 7.4, 6.6 and 6.2 s | 10.6 s | 3.5 s |
+
+In the run of 26.2 s, scans took 6 to 12 s. In that of 10.6 s, a hung read-ahead met three failovers within 6 s, and the oldest unit never waited over 5.4 s. No run had a wrong value.
+
+At `feab5919`, beside five other clusters on 16 cores, the bounds 1 and 3 passed. With the bound 0, three reads of one slow reader waited 13.0 s, and the oldest unit at most 4.6 s.
+
+**Why no rule ends this for good:** a reader that hangs is known only after a timeout of 2.5 to 3.3 s, a failover takes 0.6 to 1.9 s, and the next reader needs a scan. The scenario faults a worker every 1.5 s and
+a machine every 2 s, and always has one faulty reader among six. So any unit can meet three faults in a row, and the checker counts from the first. Only reading every split on several workers in advance would avoid that.

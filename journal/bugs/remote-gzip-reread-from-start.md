@@ -4,8 +4,8 @@
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the history
-- **Test:** `tests/cluster/input/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time` (expected to fail for zstd without a shared output), `tests/cluster/input/test_seekable_copies.py::test_lost_reader_is_replaced_without_the_file_and_the_copy_is_removed`
-- **Known issue:** A worker that cannot read `--output` decodes a long remote file from its start if it is one zstd frame, the job is shuffled, or the active coordinator is lost too. A lost unit can then stop the job for over 10 s. Put `--output` in a bucket or on a shared file system.
+- **Test:** `tests/cluster/input/test_reassignment.py::test_lost_reader_of_a_long_object_is_replaced_in_time`, `tests/cluster/input/test_seekable_copies.py::test_lost_reader_is_replaced_without_the_file_and_the_copy_is_removed`, `tests/cluster/input/test_reassignment.py::test_lost_reader_of_a_zstd_frame_without_a_copy_is_replaced_in_time` (long; its case with a window of 128 MiB is expected to fail)
+- **Known issue:** A worker that cannot read `--output` decodes a long remote file from its start if the job is shuffled, the active coordinator is lost too, or the file is one zstd frame with a large window (`--long`, `--ultra`). A lost unit can then stop the job for over 10 s. Put `--output` in a bucket or on a shared file system.
 
 A remote compressed file had no seek points, so the next reader decoded it from its first byte: 23 to 26 s for 55%
 of 7.8 GB. A reader now records a point every 64 MiB of text: the row, bad row and line counts, and the decompressor's
@@ -49,5 +49,18 @@ A gzip hint of some tens of KB passes twice through the coordinator for each 64 
 
 Without a readable copy, that was worse than 0.4.0 for gzip, so [one seek point for each stream](../bounded-rereads.md#without-a-readable-copy) is back.
 
-**Still open,** without a readable copy: shuffled input, a file that is one zstd frame, and the loss of the reader with the active coordinator. 0.4.0 covered parts of each.
-The submitter also converts the file although no worker can read the copy, since it cannot know that before they start.
+A zstd frame now has [seek points too](../slow-links.md#seek-points-inside-a-zstd-frame).
+
+**Still open,** without a readable copy:
+
+| Case | Why it is not fixed |
+|---|---|
+| The reader is lost with the active coordinator | Only those two have the point. A third holder is 0.4.0's standby worker, and a point of up to 3 MiB is too large for the log. |
+| Shuffled input | A unit has rows from all over its files, so it needs hundreds of points for each file, before any worker has read it. That index is the copy's job. |
+| A zstd window of over 8 MiB, or one that compresses to over 3 MiB | A point holds the window, and passes through the coordinator. |
+
+Each needs storage that the submitter and all workers can reach, and `--output` is the only one. The first has a fix without it, which was deleted for its complexity.
+
+The submitter also converts a file whose copy no worker will be able to read. It cannot know that: spot workers join after the job has started, and a local disk may be exported to them.
+Asking the workers that are already connected would decide for all later ones. Converting in the background would put the submitter's download beside the job's, and change the file list of a running job.
+The cost is the start-up time of about 3 us of CPU for each row, and each such worker logs the remedy.

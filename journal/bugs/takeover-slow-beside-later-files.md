@@ -1,11 +1,10 @@
 # With several compressed files on a slow shared link, commits stop for over 10 s
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Reassignment
 - **Found by:** the tester of the last fixes
-- **Test:** `tests/cluster/input/test_seekable_copies.py::test_takeover_of_a_copy_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1; expected to fail); `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time`, and the other tests of a shared link (with SPOTPS_LONG_TESTS=1; expected to fail for streamed files); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
-- **Known issue:** If the workers read their input over a shared link of about 6 MB/s, commits can stop for over 10 s.
+- **Test:** `tests/cluster/input/test_seekable_copies.py::test_takeover_of_a_copy_on_a_shared_link_commits_in_time` (with SPOTPS_LONG_TESTS=1); `tests/cluster/input/test_reassignment.py::test_takeover_among_several_files_on_a_shared_link_commits_in_time`, and the other tests of a shared link (with SPOTPS_LONG_TESTS=1); `tests/unit/scheduler/scheduler_test.cc::OvertakenReadEndsOnlyIfItsFetchIsLate`
 
 Three workers read eight gzip files of 41 MB. Commits stopped for 15 and 26 s after a kill, and for 26 and 30 s without one, as in 0.3.0. With one file they stop for 2 s.
 
@@ -36,7 +35,7 @@ A single file's reader with 2 MB/s is replaced within about 2 s of the arrival o
 
 **Since 0.5.0:** [Seekable copies](../bounded-rereads.md) replace the pacing and the short runs. Fewer than 64 equal files are all converted, and each is downloaded once.
 
-**Still open:** all requests end late and together, now also for files of over 32 MiB. Each of the eight tests of a shared link ran once in each form, on a machine with a load of about 200:
+**What that left:** all requests ended late and together, now also for files of over 32 MiB. Each of the eight tests of a shared link ran once in each form, on a machine with a load of about 200:
 
 | The workers download | Pass | Wait for commits in the others |
 |---|---|---|
@@ -45,3 +44,5 @@ A single file's reader with 2 MB/s is replaced within about 2 s of the arrival o
 
 With copies of over 100 MB in the bucket, three workers on 6 MB/s made no commit in the first 10 s, with one file and with eight. With one file the first came after 52 to 62 s, in two runs,
 although the link transfers the copy in about 20 s. One of them stopped for over 10 s again after a kill.
+
+**Fix in 0.5.0:** [requests, runs and seek points are bounded in time](../slow-links.md), and a zstd frame has seek points. All ten tests pass unchanged, in two runs each of the final rules, with at most 5.9 s between commits.

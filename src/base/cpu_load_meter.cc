@@ -16,6 +16,13 @@
 namespace spotps::base {
 namespace {
 
+// /proc/stat counts in ticks of 10 ms.
+constexpr std::chrono::milliseconds kMinInterval(50);
+// Reading that file ten times a second takes a tenth of an idle server's CPU time.
+constexpr std::chrono::milliseconds kMaxIdleInterval(1000);
+
+double read_used_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
 double read_idle_seconds() {
   cpu_set_t cpus;
   if (::sched_getaffinity(0, sizeof cpus, &cpus) != 0) return 0;
@@ -43,24 +50,30 @@ double compute_cpu_utilization(double used_core_count, double idle_core_count,
 }
 
 CpuLoadMeter::CpuLoadMeter(int thread_count)
-    : thread_count_(thread_count), sample_(read_sample()) {}
+    : thread_count_(thread_count),
+      used_sample_{std::chrono::steady_clock::now(), read_used_seconds()},
+      idle_sample_{used_sample_.time, read_idle_seconds()},
+      idle_interval_(kMinInterval) {}
 
 double CpuLoadMeter::measure_busy_seconds() {
-  // /proc/stat counts in ticks of 10 ms.
-  if (std::chrono::steady_clock::now() - sample_.time < std::chrono::milliseconds(50))
-    return busy_seconds_;
-  const Sample previous = std::exchange(sample_, read_sample());
-  const double seconds = to_seconds(sample_.time - previous.time);
+  const auto now = std::chrono::steady_clock::now();
+  if (now - used_sample_.time < kMinInterval) return busy_seconds_;
+  update_idle_core_count(now);
+  const Sample previous = std::exchange(used_sample_, {now, read_used_seconds()});
+  const double seconds = to_seconds(now - previous.time);
   busy_seconds_ +=
-      seconds * compute_cpu_utilization((sample_.cpu_seconds - previous.cpu_seconds) / seconds,
-                                        (sample_.idle_seconds - previous.idle_seconds) / seconds,
-                                        std::min(thread_count_, get_cpu_count()));
+      seconds * compute_cpu_utilization((used_sample_.cpu_seconds - previous.cpu_seconds) / seconds,
+                                        idle_core_count_, std::min(thread_count_, get_cpu_count()));
   return busy_seconds_;
 }
 
-CpuLoadMeter::Sample CpuLoadMeter::read_sample() {
-  return {std::chrono::steady_clock::now(), static_cast<double>(std::clock()) / CLOCKS_PER_SEC,
-          read_idle_seconds()};
+// The interval grows slowly, so that a short job has enough samples.
+void CpuLoadMeter::update_idle_core_count(std::chrono::steady_clock::time_point now) {
+  if (now - idle_sample_.time < idle_interval_) return;
+  idle_interval_ = std::min(idle_interval_ * 5 / 4, kMaxIdleInterval);
+  const Sample previous = std::exchange(idle_sample_, {now, read_idle_seconds()});
+  idle_core_count_ =
+      (idle_sample_.cpu_seconds - previous.cpu_seconds) / to_seconds(now - previous.time);
 }
 
 }  // namespace spotps::base

@@ -20,13 +20,15 @@ class CpuLoadMeter {
   struct Sample {
     std::chrono::steady_clock::time_point time;
     double cpu_seconds = 0;
-    double idle_seconds = 0;  // Of the CPUs on which this process may run.
   };
 
-  static Sample read_sample();
+  void update_idle_core_count(std::chrono::steady_clock::time_point now);
 
   int thread_count_;
-  Sample sample_;
+  Sample used_sample_;  // Of this process.
+  Sample idle_sample_;  // Of the CPUs on which it may run.
+  std::chrono::milliseconds idle_interval_;
+  double idle_core_count_ = 0;
   double busy_seconds_ = 0;
 };
 

@@ -14,8 +14,9 @@
 #include "coordinator/log/stored_values.h"
 #include "etcd/etcd_executable.h"
 #include "etcd/etcd_store.h"
+#include "etcd/host/supervisor_thread.h"
 #include "etcd/member_addresses.h"
-#include "etcd/member_supervisor.h"
+#include "migration/legacy_etcd_log.h"
 #include "models/unit_description.h"
 #include "net/address.h"
 #include "net/certificates.h"
@@ -123,6 +124,14 @@ Status validate_member_arguments(const CoordinatorArguments& arguments) {
   return etcd::validate_member_addresses(addresses);
 }
 
+Result<pb::RaftPosition> commit_legacy_log(const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto log_end, migration::commit_legacy_etcd_log(directory));
+  pb::RaftPosition position;
+  position.set_term(log_end.term);
+  position.set_index(log_end.index);
+  return position;
+}
+
 // Also issues the member's certificate.
 Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments,
                                            const coordinator::CoordinatorOptions& node_options) {
@@ -140,6 +149,7 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
   const coordinator::StoreKeys keys(node_options.key_prefix);
   options.verify_log = std::bind_front(coordinator::verify_stored_log, keys);
   options.is_log_upgraded = std::bind_front(coordinator::has_cluster_id, keys);
+  options.commit_legacy_log = commit_legacy_log;
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
   if (!arguments.connection.credentials_directory.empty()) {
     options.security.credentials_directory =
@@ -173,9 +183,13 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(etcd::EtcdStoreOptions store_options,
                      arguments_.etcd_endpoints.empty() ? start_member(options)
                                                        : make_existing_store_options(arguments_));
-    if (supervisor_) {
-      options.is_member_voting = [this] { return supervisor_->is_member_voting(); };
-      options.get_member_start_error = [this] { return supervisor_->get_start_error(); };
+    if (supervisor_thread_) {
+      options.is_member_voting = [this] {
+        return supervisor_thread_->get_supervisor().is_member_voting();
+      };
+      options.get_member_start_error = [this] {
+        return supervisor_thread_->get_supervisor().get_start_error();
+      };
     }
     store_options.stop_token = store_stop_source_.get_token();
     store_ = etcd::make_etcd_store(std::move(store_options), loop_);
@@ -199,10 +213,10 @@ class CoordinatorProcess {
     const auto on_failure = [this](const Status& error) {
       loop_.post([this, error] { stop(error); });
     };
-    ASSIGN_OR_RETURN(supervisor_,
-                     etcd::MemberSupervisor::start(
+    ASSIGN_OR_RETURN(supervisor_thread_,
+                     etcd::SupervisorThread::start(
                          options, loop_, arguments_.connection.credentials_directory, on_failure));
-    return make_own_store_options(options, *supervisor_);
+    return make_own_store_options(options, supervisor_thread_->get_supervisor());
   }
 
   void stop(Status status) {
@@ -216,7 +230,7 @@ class CoordinatorProcess {
   std::optional<base::DirectoryLock> lock_;
   net::EventLoop loop_;
   std::unique_ptr<net::TcpTransport> transport_;
-  std::unique_ptr<etcd::MemberSupervisor> supervisor_;
+  std::unique_ptr<etcd::SupervisorThread> supervisor_thread_;
   std::unique_ptr<etcd::KeyValueStore> store_;
   std::unique_ptr<coordinator::CoordinatorNode> node_;
 };

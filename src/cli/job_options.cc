@@ -50,9 +50,9 @@ void add_model_options(OptionGroup group, submit::JobOptions& options) {
       ->type_name("TEXT");
   group.add("--optimizer", options.optimizer, "damped-adagrad (default), ftrl, adagrad or sgd");
   group.add("--learning-rate", options.learning_rate,
-            "Learning rate of the linear weights [searched], or of dcn's embeddings [0.1]");
+            "Learning rate of the linear weights [searched], or of dcn's embeddings [0.25]");
   group.add("--dense-learning-rate", options.dense_learning_rate,
-            "dcn: learning rate of the dense layers [1.5; less below 1M rows]");
+            "dcn: learning rate of the dense layers [0.7]");
   group.add("--factor-learning-rate", options.factor_learning_rate,
             "fm, mf: learning rate of the factors [searched]");
   group.add("--factor-decay", options.factor_decay,

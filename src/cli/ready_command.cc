@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "cli/submitter_options.h"
+#include "etcd/host/membership_service.h"
 #include "etcd/member_addresses.h"
-#include "etcd/membership_service.h"
 #include "protocol/job_state.h"
 #include "rpc/timing.h"
 

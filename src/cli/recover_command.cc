@@ -4,9 +4,9 @@
 #include "base/text_format.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
-#include "etcd/log_selection.h"
+#include "etcd/host/membership_service.h"
 #include "etcd/member_addresses.h"
-#include "etcd/membership_service.h"
+#include "etcd/supervisor/log_selection.h"
 #include "rpc/timing.h"
 
 namespace spotps::cli {

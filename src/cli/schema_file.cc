@@ -11,6 +11,7 @@
 #include <map>
 #include <sstream>
 
+#include "cli/yaml_document.h"
 #include "data/features/columns.h"
 #include "data/text/tokens.h"
 
@@ -507,10 +508,8 @@ Result<pb::InputSchema> read_schema_file(const std::string& path) {
   }
   text << file.rdbuf();
   try {
-    const std::vector<YAML::Node> documents = YAML::LoadAll(text.str());
-    if (documents.size() == 1) return SchemaParser(path).parse_document(documents[0]);
-    return make_error(ErrorCode::kInvalidArgument, "{}:1: found {} YAML documents; expected 1",
-                      path, documents.size());
+    ASSIGN_OR_RETURN(const YAML::Node document, parse_yaml_document(path, text.str()));
+    return SchemaParser(path).parse_document(document);
   } catch (const YAML::Exception& error) {
     return make_error(ErrorCode::kInvalidArgument, "{}:{}: invalid YAML at column {}: {}", path,
                       error.mark.line + 1, error.mark.column + 1, error.msg);

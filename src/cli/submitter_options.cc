@@ -3,7 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "object_store/retry_policy.h"
-#include "submit/publication/job_output.h"
+#include "submit/output/job_output.h"
 #include "submit/training/init_model.h"
 
 namespace spotps::cli {
@@ -127,7 +127,8 @@ void add_submitter_options(CLI::App& command, submit::SubmitterOptions& options)
       ->group(kGroup);
   command
       .add_flag("--publish-inconclusive", limits.publishes_inconclusive,
-                "Publish a model that uneven row weights keep the quality gate from judging")
+                "Publish a model that uneven row weights keep the quality gate from judging, and "
+                "let dcn train on such weights")
       ->group(kGroup);
   const auto set_init_model = [&options](const std::string& location) {
     (submit::is_model_pattern(location) ? options.init_model_pattern

@@ -15,10 +15,10 @@
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "submit/job_errors.h"
+#include "submit/output/job_output.h"
+#include "submit/output/snapshot_store.h"
 #include "submit/planning/job_settings.h"
-#include "submit/publication/job_output.h"
 #include "submit/run_job.h"
-#include "submit/snapshots/snapshot_store.h"
 
 namespace spotps::cli {
 namespace {

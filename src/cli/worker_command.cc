@@ -49,8 +49,7 @@ Status run_job(Worker& worker, const WorkerOptions& options) {
       .cluster = {absl::StrSplit(options.coordinators, ','), options.credentials_directory}};
   const auto predict_rows = [&](const submit::SubmitterOptions& submitter_options,
                                 submit::ModelVersion version) {
-    submit::predict_validation_chunks(submitter_options, spec.job_id(), version,
-                                      options.core_count);
+    submit::predict_validation_chunks(submitter_options, spec, version, options.core_count);
   };
   std::optional<submit::BackgroundTask<void>> initial_task;
   if (spec.load_unit_count() > 0) {

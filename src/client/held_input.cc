@@ -7,6 +7,8 @@ namespace {
 
 // Bounds a report's size. Each grant causes another report, which lists the next ready runs.
 constexpr int kMaxReportedRunCount = 64;
+// Keeps a report below net::kMaxFrameHeaderBytes. Further hints are dropped.
+constexpr size_t kMaxReportedHintWordCount = 1 << 19;
 
 void append_range(protocol::UnitRange units, google::protobuf::RepeatedField<int64_t>& bounds) {
   bounds.Add(units.begin);
@@ -73,6 +75,9 @@ std::vector<protocol::UnitRange> HeldInput::list_unprepared_ranges(uint64_t assi
 }
 
 void HeldInput::add_seek_hint(protocol::UnitIndex index, const std::vector<uint64_t>& hint) {
+  size_t word_count = hint.size();
+  for (const pb::HeldUnits::SeekHint& earlier : seek_hints_) word_count += earlier.words_size();
+  if (word_count > kMaxReportedHintWordCount) return;
   pb::HeldUnits::SeekHint& entry = *seek_hints_.Add();
   entry.set_unit_index(index);
   entry.mutable_words()->Assign(hint.begin(), hint.end());
@@ -148,6 +153,7 @@ void HeldInput::add_reads(pb::HeldUnits& input, base::TimePoint now) {
     progress_time_ = now;
   }
   input.set_is_waiting_for_memory(progress.is_waiting_for_memory);
+  input.set_link_limited_ms(progress.link_limited_time / std::chrono::milliseconds(1));
   input.set_inactive_ms((now - progress_time_) / std::chrono::milliseconds(1));
 }
 

@@ -26,6 +26,7 @@ struct InputProgress {
   uint64_t counter = 0;  // Changes while reading advances.
   bool is_waiting_for_memory = false;
   std::vector<protocol::UnitRange> fetched_ranges;  // Their remote bytes have arrived.
+  base::Duration link_limited_time{0};              // See HeldUnits.link_limited_ms.
 };
 
 // A worker's reader. The callbacks run on the session's executor, and must neither block nor call

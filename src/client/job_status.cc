@@ -15,6 +15,11 @@ namespace {
 // Earlier rates are those of the ramp.
 constexpr double kMinEstimatedProgressFraction = 0.1;
 
+// A custom job's units are of equal size, and its workers may count other examples than the rows.
+bool has_example_estimate(const pb::JobStatus& status) {
+  return status.estimated_example_count() > 0 && status.model() != "custom";
+}
+
 }  // namespace
 
 std::string get_phase_name(pb::JobPhase phase) {
@@ -30,7 +35,7 @@ uint64_t get_total_unit_count(const pb::JobStatus& status) {
 double estimate_progress_fraction(const pb::JobStatus& status) {
   const double unit_fraction = static_cast<double>(status.committed_unit_count()) /
                                std::max<uint64_t>(get_total_unit_count(status), 1);
-  if (status.estimated_example_count() == 0 || unit_fraction == 1) return unit_fraction;
+  if (!has_example_estimate(status) || unit_fraction == 1) return unit_fraction;
   return std::min(unit_fraction, static_cast<double>(status.totals().example_count()) /
                                      status.estimated_example_count());
 }
@@ -42,7 +47,7 @@ std::optional<double> estimate_seconds_left(const pb::JobStatus& status) {
     return std::nullopt;
   }
   const double remaining_fraction = 1 - estimate_progress_fraction(status);
-  if (status.estimated_example_count() > 0 && status.sustained_examples_per_second() > 0) {
+  if (has_example_estimate(status) && status.sustained_examples_per_second() > 0) {
     return remaining_fraction * status.estimated_example_count() /
            status.sustained_examples_per_second();
   }

@@ -24,18 +24,29 @@ constexpr int kSpareBitCount = 5;
 
 static_assert(1U << 2 * kMinDigitBitCount >= protocol::kMaxShardCount);
 
+// Returns the first key whose successor has a lower hash, or end. Requires key <= end.
+SortedKey* find_inversion(SortedKey* key, SortedKey* end) {
+  constexpr ptrdiff_t kUnrollCount = 8;
+  for (; end - key > kUnrollCount; key += kUnrollCount) {
+#pragma GCC unroll kUnrollCount
+    for (ptrdiff_t index = 0; index < kUnrollCount; ++index) {
+      if (key[index + 1].hash < key[index].hash) [[unlikely]]
+        return key + index;
+    }
+  }
+  return std::adjacent_find(
+      key, end, [](const auto& left, const auto& right) { return right.hash < left.hash; });
+}
+
 // Requires keys in the order of rank >> shift, which includes the shard. Sorts the few groups that
 // this leaves out of order.
 void sort_equal_digits(std::span<SortedKey> keys, int shift) {
-  const auto is_inversion = [](const auto& left, const auto& right) {
-    return right.hash < left.hash;
-  };
-  for (auto end = keys.begin();
-       (end = std::adjacent_find(end, keys.end(), is_inversion)) != keys.end();) {
+  SortedKey* const keys_end = keys.data() + keys.size();
+  for (SortedKey* end = keys.data(); (end = find_inversion(end, keys_end)) != keys_end;) {
     const uint32_t digits = end->rank >> shift;
-    auto begin = end;
-    while (begin != keys.begin() && begin[-1].rank >> shift == digits) --begin;
-    while (end != keys.end() && end->rank >> shift == digits) ++end;
+    SortedKey* begin = end;
+    while (begin != keys.data() && begin[-1].rank >> shift == digits) --begin;
+    while (end != keys_end && end->rank >> shift == digits) ++end;
     std::sort(begin, end, [](const auto& left, const auto& right) {
       return std::tie(left.hash, left.index) < std::tie(right.hash, right.index);
     });

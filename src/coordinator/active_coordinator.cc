@@ -191,7 +191,7 @@ void ActiveCoordinator::update_meters() {
 pb::JobStatus ActiveCoordinator::make_cluster_status() const {
   pb::JobStatus status = make_job_status(log_.get_durable_state());
   replicas_->fill_status(status);
-  if (status.phase() != pb::PHASE_SEALED) status.set_worker_count(workers_.get_session_count());
+  if (status.phase() != pb::PHASE_SEALED) status.set_worker_count(workers_.count_trainers());
   const size_t coordinator_count = context_.options.coordinator_addresses.size();
   status.set_coordinator_count(coordinator_count);
   status.set_live_coordinator_count(

@@ -8,24 +8,9 @@
 #include <cstddef>
 
 #include "base/hash.h"
+#include "data/zstd_block_decompressor.h"
 
 namespace spotps::data {
-
-class ByteStream::Decompressor {
- public:
-  virtual ~Decompressor() = default;
-
-  // Advances input and output past the bytes consumed and produced. Returns the library's error
-  // message, or nullptr.
-  virtual const char* decompress(std::string_view& input, std::span<char>& output) = 0;
-
-  // Completes state, whose stored_offset is the end of the consumed input.
-  virtual void save_state(pb::ByteStreamState& state) const = 0;
-
-  // Whether the input so far ends at the end of a gzip member or a zstd frame.
-  bool is_at_frame_end = false;
-};
-
 namespace {
 
 // Small, because make_manifest reads only the first line of each file.
@@ -53,7 +38,7 @@ uint64_t get_inflate_layout_hash() {
   return kHash;
 }
 
-class GzipDecompressor final : public ByteStream::Decompressor {
+class GzipDecompressor final : public Decompressor {
  public:
   GzipDecompressor() { start_member(); }
 
@@ -80,7 +65,7 @@ class GzipDecompressor final : public ByteStream::Decompressor {
   }
 
   // A stream stops only after some output or at its end, so never inside a gzip header.
-  void save_state(pb::ByteStreamState& state) const override {
+  void save_state(pb::ByteStreamState& state) override {
     const auto copy = std::make_unique<inflate_state>(state_);
     copy->next_in = copy->next_out = nullptr;
     const size_t size = offsetof(inflate_state, tmp_out_buffer) + state_.tmp_out_valid;
@@ -114,7 +99,7 @@ class GzipDecompressor final : public ByteStream::Decompressor {
   bool has_header_ = false;
 };
 
-class ZstdDecompressor final : public ByteStream::Decompressor {
+class ZstdDecompressor final : public Decompressor {
  public:
   // A window of 2^31 bytes admits files from `zstd --long=31`; only such files allocate it.
   ZstdDecompressor() { ZSTD_DCtx_setParameter(context_, ZSTD_d_windowLogMax, 31); }
@@ -135,8 +120,8 @@ class ZstdDecompressor final : public ByteStream::Decompressor {
     return nullptr;
   }
 
-  // The library cannot export its state, so decompression resumes at the frame's start.
-  void save_state(pb::ByteStreamState& state) const override {
+  // Decompression resumes at the frame's start.
+  void save_state(pb::ByteStreamState& state) override {
     state.set_compression(pb::ByteStreamState::ZSTD);
     state.set_stored_offset(state.stored_offset() - frame_input_size_);
     state.set_skipped_byte_count(frame_output_size_);
@@ -148,13 +133,20 @@ class ZstdDecompressor final : public ByteStream::Decompressor {
   uint64_t frame_output_size_ = 0;
 };
 
-std::unique_ptr<ByteStream::Decompressor> select_decompressor(std::string_view prefix) {
+// Only a file that is long enough for a copy is worth seek points of a window's size.
+std::unique_ptr<Decompressor> make_zstd_decompressor(const pb::InputFile& file) {
+  if (file.has_seekable_copy()) return make_zstd_block_decompressor();
+  return std::make_unique<ZstdDecompressor>();
+}
+
+std::unique_ptr<Decompressor> select_decompressor(const pb::InputFile& file,
+                                                  std::string_view prefix) {
   if (prefix.starts_with("\x1f\x8b")) return std::make_unique<GzipDecompressor>();
   // A skippable frame, with which pzstd starts its output, has one of 16 magic numbers.
   const bool is_skippable_frame =
       prefix.size() >= 4 && (prefix[0] & 0xf0) == 0x50 && prefix.substr(1, 3) == "\x2a\x4d\x18";
   if (prefix.starts_with("\x28\xb5\x2f\xfd") || is_skippable_frame) {
-    return std::make_unique<ZstdDecompressor>();
+    return make_zstd_decompressor(file);
   }
   return nullptr;
 }
@@ -170,7 +162,7 @@ Result<std::unique_ptr<ByteStream>> ByteStream::open(const pb::InputFile& file,
                                                      object_store::ByteSource& source) {
   std::unique_ptr<ByteStream> stream(new ByteStream(file, source));
   RETURN_IF_ERROR(stream->refill_input());
-  stream->decompressor_ = select_decompressor(stream->input_);
+  stream->decompressor_ = select_decompressor(file, stream->input_);
   if (stream->is_compressed()) source.prefetch_ranges({{0, kMaxFirstBlockSize}});
   return stream;
 }
@@ -192,7 +184,9 @@ Result<std::unique_ptr<ByteStream>> ByteStream::resume(const pb::InputFile& file
     is_valid &= decompressor->restore_state(state.inflate_state());
     stream->decompressor_ = std::move(decompressor);
   } else if (state.compression() == pb::ByteStreamState::ZSTD) {
-    stream->decompressor_ = std::make_unique<ZstdDecompressor>();
+    stream->decompressor_ = state.has_zstd_frame() ? resume_zstd_frame(state.zstd_frame())
+                                                   : make_zstd_decompressor(file);
+    is_valid &= stream->decompressor_ != nullptr;
   }
   std::string text;
   for (; is_valid && rest > 0; rest -= text.size()) {
@@ -205,7 +199,7 @@ Result<std::unique_ptr<ByteStream>> ByteStream::resume(const pb::InputFile& file
                     state.stored_offset(), object_store::redact_location(file.location()));
 }
 
-pb::ByteStreamState ByteStream::save_state() const {
+pb::ByteStreamState ByteStream::save_state() {
   pb::ByteStreamState state;
   state.set_stored_offset(get_stored_offset());
   if (decompressor_) decompressor_->save_state(state);

@@ -4,8 +4,8 @@
 #include <span>
 #include <string>
 
+#include "data/decompressor.h"
 #include "data/input_files.h"
-#include "data/seek_points.pb.h"
 
 namespace spotps::data {
 
@@ -25,7 +25,7 @@ class ByteStream {
 
   ~ByteStream();
 
-  pb::ByteStreamState save_state() const;
+  pb::ByteStreamState save_state();
 
   bool is_compressed() const { return decompressor_ != nullptr; }
 
@@ -35,8 +35,6 @@ class ByteStream {
   // Appends byte_count bytes to output, or fewer at the end of the stream, and returns how many.
   // Returns kDataLoss if the compressed data is corrupt or truncated.
   Result<size_t> append_to(std::string& output, size_t byte_count);
-
-  class Decompressor;
 
  private:
   ByteStream(const pb::InputFile& file, object_store::ByteSource& source);

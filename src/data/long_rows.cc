@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "base/step_timer.h"
 #include "data/example_reader.h"
 #include "data/file_reader.h"
 #include "data/input_files.h"
@@ -66,6 +67,13 @@ Result<std::vector<StoredRange>> list_file_ranges(const pb::Manifest& manifest, 
 // Returns ascending, non-empty ranges of the manifest's positions.
 Result<std::vector<StoredRange>> list_stored_ranges(const pb::Manifest& manifest) {
   const std::vector<int> file_indexes = select_files(manifest);
+  // The readers' memory allows few threads, each of which would wait for two round trips per file.
+  for (const int index : file_indexes) {
+    const pb::InputFile& file = manifest.files(index);
+    if (!object_store::is_url(file.location())) continue;
+    if (const auto source = open_input_file(file); source.ok())
+      prefetch_file_header(file, **source);
+  }
   std::vector<StoredRange> ranges;
   const auto list_file = [&](uint64_t index, int) -> Result<base::Completion> {
     const uint64_t offset = get_file_range(manifest, file_indexes[index]).begin;
@@ -118,6 +126,7 @@ std::vector<Candidate> list_candidates(const std::vector<StoredRange>& ranges,
 }  // namespace
 
 Result<LongRows> LongRows::scan(const pb::Manifest& manifest, uint64_t unit_length) {
+  const base::StepTimer timer("searching for long rows");
   const auto buffer = object_store::ReadBuffer::get_shared_buffer();  // Keeps remote footers.
   ASSIGN_OR_RETURN(const std::vector<StoredRange> ranges, list_stored_ranges(manifest));
   LongRows rows;

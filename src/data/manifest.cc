@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/heap_prefault.h"
+#include "base/step_timer.h"
 #include "data/features/columns.h"
 #include "data/features/field_coverage.h"
 #include "data/file_inspection.h"
@@ -115,6 +116,7 @@ Result<SampleTotals> read_enough_samples(const pb::Manifest& manifest,
 
 // The estimated row count is 0 only if the input has no rows.
 Result<FieldCoverage> estimate_statistics(pb::Manifest& manifest) {
+  const base::StepTimer timer("estimating row statistics");
   const std::vector<PositionRange> ranges = list_sample_ranges(manifest);
   if (ranges.size() > 1 && has_remote_files(manifest)) base::prefault_heap(kRangeMemorySize);
   ASSIGN_OR_RETURN(SampleTotals totals, read_enough_samples(manifest, ranges));
@@ -176,6 +178,7 @@ Result<uint32_t> choose_positions_per_binary_row(const std::vector<SplittableFil
 
 Status add_files(InputOptions options, const std::string& scratch_directory,
                  pb::Manifest& manifest) {
+  const base::StepTimer timer("inspecting files");
   ASSIGN_OR_RETURN(const std::vector<SplittableFile> files,
                    inspect_files(options, scratch_directory));
   *manifest.mutable_schema() = options.schema;

@@ -11,16 +11,27 @@ namespace {
 constexpr uint64_t kSampleReaderMemory = 768 << 20;  // For all threads.
 // A remote task starts with a round trip, so each thread gets only one.
 constexpr size_t kLocalTasksPerThread = 8;
+// Each reader of a Parquet row group decodes its dictionaries and a page of every column again.
+constexpr double kMinSharedSegmentBytes = 16 << 20;
 
-// Returns the index of each task's first range, and then the number of ranges.
+// Returns the index of each task's first range, and then the number of ranges. A long Parquet
+// segment has up to max_reader_count tasks, and any other has one.
 std::vector<size_t> divide_ranges(const pb::Manifest& manifest,
-                                  std::span<const PositionRange> ranges, size_t task_count) {
+                                  std::span<const PositionRange> ranges, size_t task_count,
+                                  size_t max_reader_count) {
   std::vector<size_t> offsets = {0};
   const size_t min_length = (ranges.size() + task_count - 1) / task_count;
+  const double min_shared_length = kMinSharedSegmentBytes / get_bytes_per_position(manifest);
   while (offsets.back() < ranges.size()) {
     size_t end = std::min(offsets.back() + min_length, ranges.size());
-    const uint64_t segment_end = find_segment(manifest, ranges[end - 1].begin).end;
-    while (end < ranges.size() && ranges[end].begin < segment_end) ++end;
+    const PositionRange segment = find_segment(manifest, ranges[end - 1].begin);
+    const auto is_task_full = [&] {
+      const uint64_t length =
+          ranges[end].begin - std::max(ranges[offsets.back()].begin, segment.begin);
+      return length >= min_shared_length && length * max_reader_count >= segment.get_length() &&
+             !manifest.files(find_file_index(manifest, segment.begin)).is_compressed();
+    };
+    while (end < ranges.size() && ranges[end].begin < segment.end && !is_task_full()) ++end;
     offsets.push_back(end);
   }
   return offsets;
@@ -38,7 +49,8 @@ Status run_scan_tasks(const pb::Manifest& manifest, std::span<const PositionRang
           ? options.thread_count
           : count_sampling_threads(manifest.reader_byte_count(), base::kIoThreadCount);
   const std::vector<size_t> offsets = divide_ranges(
-      manifest, ranges, thread_count * (has_remote_files(manifest) ? 1 : kLocalTasksPerThread));
+      manifest, ranges, thread_count * (has_remote_files(manifest) ? 1 : kLocalTasksPerThread),
+      options.thread_count > 0 ? 1 : std::min(thread_count, base::get_cpu_count()));
   const auto run_task = [&](uint64_t task, int /*thread_index*/) {
     return process_task([&](RangeConsumer consume) -> Status {
       const auto reader = make_example_reader(manifest, options.reader, options.buffer);

@@ -19,8 +19,9 @@ struct RangeScanOptions {
 };
 
 // Reads many short ranges, sorted by their starts, so that each segment is fetched and decoded
-// once. Reads in parallel, and calls consume(range_index, batch) for one batch at a time, in order.
-// Fails as ExampleReader::read_range does for the first range that fails.
+// once; without options.thread_count, a long row group is divided among the CPUs. Reads in
+// parallel, and calls consume(range_index, batch) for one batch at a time, in order. Fails as
+// ExampleReader::read_range does for the first range that fails.
 Status scan_sorted_ranges(const pb::Manifest& manifest, std::span<const PositionRange> ranges,
                           const RangeScanOptions& options,
                           absl::FunctionRef<Status(size_t, StoredBatch)> consume);

@@ -28,6 +28,9 @@ class EtcdClient {
     return EtcdClient(std::move(channel), timeout);
   }
 
+  EtcdClient(std::unique_ptr<GrpcChannel> channel, base::Duration timeout)
+      : channel_(std::move(channel)), timeout_(timeout) {}
+
   void set_timeout(base::Duration timeout) { timeout_ = timeout; }
 
   // Linearizable, so success also shows that the member is a voter in a quorum.
@@ -62,9 +65,6 @@ class EtcdClient {
   Status move_leader(uint64_t id) { return change_member("Maintenance/MoveLeader", id); }
 
  private:
-  EtcdClient(std::unique_ptr<GrpcChannel> channel, base::Duration timeout)
-      : channel_(std::move(channel)), timeout_(timeout) {}
-
   template <typename Response>
   Result<Response> call(const std::string& method, const google::protobuf::MessageLite& request) {
     Response response;

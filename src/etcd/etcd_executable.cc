@@ -8,7 +8,7 @@
 #include <regex>
 
 #include "base/environment.h"
-#include "etcd/member_process.h"
+#include "etcd/host/member_process.h"
 
 namespace spotps::etcd {
 namespace {

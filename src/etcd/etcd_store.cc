@@ -8,11 +8,10 @@
 #include <optional>
 #include <thread>
 
-#include "etcd/etcd_client.h"
+#include "etcd/durable_client.h"
 #include "etcd/etcd_executable.h"
 #include "etcd/leadership_transfer.h"
-#include "etcd/membership_records.h"
-#include "etcd/polling.h"
+#include "rpc/timing.h"
 
 namespace spotps::etcd {
 namespace {
@@ -27,8 +26,7 @@ constexpr base::Duration kMinTimeout = 250ms;
 constexpr base::Duration kMaxTimeout = 4s;
 constexpr base::Duration kConnectPeriod = 500ms;
 constexpr base::Duration kConnectRetryDelay = 4ms;
-// At first all members must vote, so that a job starts with full redundancy, and only their leader
-// is used, which saves each write two hops.
+// See check_membership.
 constexpr base::Duration kInitialPeriod = 5s;
 
 Status check_member_version(EtcdClient& client, const std::string& endpoint) {
@@ -40,56 +38,6 @@ Status check_member_version(EtcdClient& client, const std::string& endpoint) {
   RETURN_IF_ERROR(status.status());
   return check_durable_version("etcd at " + endpoint, status->version());
 }
-
-Status check_voter_count(int voter_count, int required_count) {
-  if (voter_count >= required_count) return {};
-  return make_error(ErrorCode::kUnavailable, "etcd has {} voting members; {} are required",
-                    voter_count, required_count);
-}
-
-// A connection to one member. A recovery keeps only the writes below a stored commit index, which a
-// member syncs together with the next write. So a result is withheld until that write, its flush.
-class DurableClient {
- public:
-  DurableClient(EtcdClient client, int supervised_member_count)
-      : client_(std::move(client)), supervised_member_count_(supervised_member_count) {}
-
-  EtcdClient& get_client() { return client_; }
-
-  Result<etcd_pb::TransactionResponse> execute_transaction(etcd_pb::TransactionRequest request,
-                                                           bool is_provisional = false) {
-    if (supervised_member_count_ == 0) return client_.execute_transaction(request);
-    *request.add_on_success()->mutable_range() = make_records_request();
-    *request.add_on_failure()->mutable_range() = make_records_request();
-    ASSIGN_OR_RETURN(auto response, client_.execute_transaction(request));
-    if (response.responses().empty()) {
-      return Status(ErrorCode::kUnavailable, "etcd's response lacks the membership records");
-    }
-    const etcd_pb::ResponseHeader& header = response.header();
-    // A write flushes its predecessors only if its leader was in office before it was sent.
-    const bool has_same_leader =
-        std::exchange(raft_term_, header.raft_term()) == header.raft_term();
-    int flush_count = is_provisional && response.succeeded() && has_same_leader ? 0 : 1;
-    const pb::MembershipRecords records = parse_records(response.responses().rbegin()->range());
-    RETURN_IF_ERROR(check_voter_count(static_cast<int>(records.voter_count()),
-                                      std::min(supervised_member_count_, kMinVoterCount)));
-    // One flush can count the vote of a member whose stored state is still a learner's.
-    if (records.has_joining_member()) ++flush_count;
-    if (header.revision() > flushed_revision_) {
-      for (int index = 0; index < flush_count; ++index)
-        RETURN_IF_ERROR(flush_commit_index(client_, header));
-      if (!is_provisional) flushed_revision_ = header.revision();
-    }
-    response.mutable_responses()->RemoveLast();
-    return response;
-  }
-
- private:
-  EtcdClient client_;
-  int supervised_member_count_;
-  int64_t flushed_revision_ = 0;
-  uint64_t raft_term_ = 0;  // Of the last response.
-};
 
 // Connections to the endpoint that answered last. Thread-safe.
 class ConnectionPool {
@@ -161,29 +109,13 @@ class ConnectionPool {
     }
   }
 
-  // A member never changes its cluster. DurableClient counts the voters again in each response.
-  Status check_membership(EtcdClient& client, const std::string& endpoint) const {
-    const bool is_initial = steady_clock::now() < creation_time_ + kInitialPeriod;
-    if (is_initial) {
-      ASSIGN_OR_RETURN(const auto status, client.get_status());
-      if (status.leader_id() != status.header().member_id()) {
-        return make_error(ErrorCode::kUnavailable, "{} is not etcd's leader", endpoint);
-      }
-    }
-    ASSIGN_OR_RETURN(const auto records, read_records(client));
-    if (options_.check_identity) RETURN_IF_ERROR(options_.check_identity(endpoint, records));
-    ASSIGN_OR_RETURN(const auto list, client.list_members());
-    const int member_count = options_.supervised_member_count;
-    const int min_count = std::min(member_count, kMinVoterCount);
-    RETURN_IF_ERROR(check_voter_count(count_voters(list), is_initial ? member_count : min_count));
-    return check_voter_count(static_cast<int>(records.voter_count()), min_count);
-  }
-
   Result<DurableClient> connect_to(const std::string& endpoint) const {
     ASSIGN_OR_RETURN(EtcdClient client, EtcdClient::connect(endpoint, options_.security, timeout_,
                                                             options_.stop_token));
-    RETURN_IF_ERROR(options_.supervised_member_count > 0 ? check_membership(client, endpoint)
-                                                         : check_member_version(client, endpoint));
+    const bool is_initial = steady_clock::now() < creation_time_ + kInitialPeriod;
+    RETURN_IF_ERROR(options_.supervised_member_count > 0
+                        ? check_membership(options_, client, endpoint, is_initial)
+                        : check_member_version(client, endpoint));
     return DurableClient(std::move(client), options_.supervised_member_count);
   }
 

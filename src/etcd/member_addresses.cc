@@ -12,6 +12,14 @@ std::string derive_address(const std::string& coordinator_address, MemberPort po
   return net::format_address(address);
 }
 
+std::string make_url(const MemberOptions& options, const std::string& address) {
+  return (options.security.credentials_directory.empty() ? "http://" : "https://") + address;
+}
+
+std::string make_peer_url(const MemberOptions& options, const std::string& coordinator_address) {
+  return make_url(options, derive_address(coordinator_address, MemberPort::kEtcdPeer));
+}
+
 Status validate_member_addresses(const std::vector<std::string>& coordinator_addresses) {
   constexpr int kMaxPort = 65535 - static_cast<int>(MemberPort::kMembership);
   std::map<std::string, std::string> owners;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "etcd/member_options.h"
 
 namespace spotps::etcd {
 
@@ -13,6 +14,9 @@ enum class MemberPort { kEtcdClient = 13, kEtcdPeer = 26, kMembership = 39 };
 
 // Requires an address that validate_member_addresses accepts.
 std::string derive_address(const std::string& coordinator_address, MemberPort port);
+
+std::string make_url(const MemberOptions& options, const std::string& address);
+std::string make_peer_url(const MemberOptions& options, const std::string& coordinator_address);
 
 // Checks that every derived port exists and that no two coincide.
 Status validate_member_addresses(const std::vector<std::string>& coordinator_addresses);

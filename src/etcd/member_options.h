@@ -18,6 +18,9 @@ constexpr const char* kEtcdPidFile = "/etcd.pid";
 constexpr const char* kEtcdLogFile = "/etcd.log";
 constexpr const char* kEtcdCredentialsDirectory = "/etcd-credentials";
 
+// Between checks of a member that is starting.
+constexpr base::Duration kMinPollInterval = std::chrono::milliseconds(2);
+
 // Takes all keys of a member in order. Returns kDataLoss if they are damaged, and otherwise a count
 // of the writes that they include, which never falls within one history.
 using LogVerifier = std::function<Result<uint64_t>(const std::vector<KeyValue>&)>;
@@ -39,6 +42,9 @@ struct MemberOptions {
   // Takes keys that verify_log has accepted. Returns LogSummary.is_upgraded.
   std::function<Result<bool>(const std::vector<KeyValue>&)> is_log_upgraded =
       [](const std::vector<KeyValue>&) { return false; };
+  // Marks every entry in the copy of a member directory of 0.1.0 or 0.2.0 as committed, and returns
+  // the position of the last one. Required to inspect such a directory.
+  std::function<Result<pb::RaftPosition>(const std::string& directory)> commit_legacy_log;
 };
 
 }  // namespace spotps::etcd

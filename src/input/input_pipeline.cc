@@ -21,6 +21,8 @@ namespace {
 constexpr uint64_t kMaxCompanionDistance = 8192;  // In units. Bounds a source's index.
 // The assignments of one message from the coordinator arrive within this time.
 constexpr std::chrono::milliseconds kCompanionDelay(20);
+// A run of remote input ends after this time, so that a slow link does not delay its first units.
+constexpr std::chrono::seconds kMaxRunReadTime(2);
 // Gives an attempt three quarters of a core that it shares with a preparing thread.
 constexpr int kNicenessIncrement = 5;
 
@@ -77,18 +79,40 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
  private:
   // The functions up to open_source require mutex_.
 
+  static bool may_share_scan(const Stream& stream, const Task& task) {
+    const uint64_t unit = stream.units.begin;
+    return task.is_opening() && task.stream && &task.stream->traits == &stream.traits &&
+           stream.traits.input.find_split(unit) ==
+               stream.traits.input.find_split(task.units.begin) &&
+           std::max(unit, task.units.begin) - std::min(unit, task.units.begin) <=
+               kMaxCompanionDistance;
+  }
+
+  // Cancels the scans of later units of the stream's split, once for each stream. Side by side,
+  // each would take twice as long. Their streams then join its scan or follow it. Returns whether
+  // any of them has yet to end.
+  bool restart_later_scans(Stream& stream, UnitRange units) {
+    if (!stream.traits.scans_whole_split(units)) return false;
+    const bool may_cancel = !std::exchange(stream.has_restarted_scans, true);
+    const auto is_later = [&](const auto& other) { return other->units.begin > units.begin; };
+    bool must_wait = false;
+    for (Task& task : tasks_) {
+      if (!may_share_scan(stream, task) || !is_later(task.stream) ||
+          !std::ranges::all_of(task.companions, is_later)) {
+        continue;
+      }
+      if (may_cancel) task.is_cancelled = true;
+      must_wait |= task.is_cancelled;
+    }
+    return must_wait;
+  }
+
   // A scan of its own would fetch and decode the same bytes, and delay the other.
   bool try_join_scan(const std::shared_ptr<Stream>& stream) {
     if (stream->source) return false;
-    const uint64_t unit = stream->units.begin;
     const uint64_t size = stream->traits.estimate_source_size(stream->units);
     for (Task& task : tasks_) {
-      if (size >= task.companion_capacity || task.is_cancelled ||
-          &task.stream->traits != &stream->traits ||
-          stream->traits.input.find_split(unit) !=
-              stream->traits.input.find_split(task.units.begin) ||
-          std::max(unit, task.units.begin) - std::min(unit, task.units.begin) >
-              kMaxCompanionDistance ||
+      if (size >= task.companion_capacity || task.is_cancelled || !may_share_scan(*stream, task) ||
           !make_room(*stream, size)) {
         continue;
       }
@@ -214,6 +238,7 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
     if (!make_room(*stream,
                    traits.estimate_source_size(units) + scan_size + buffer_size + run_size))
       return false;
+    if (restart_later_scans(*stream, units)) return false;
 
     if (units.end < stream->units.end) units_.divide_stream(*stream, units.end);
     stream->memory.set_size(traits.estimate_source_size(units));
@@ -384,13 +409,16 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
       builder.append_batch(batch);
       return check_progress(task);
     };
+    const auto deadline = std::chrono::steady_clock::now() + kMaxRunReadTime;
     // The next unit is expected to be like the previous one.
-    for (; end_unit < task.units.end &&
-           entry_count + unit_entry_count <= budget_.get_entry_limit() * 9 / 8;
-         ++end_unit) {
+    while (end_unit < task.units.end &&
+           entry_count + unit_entry_count <= budget_.get_entry_limit() * 9 / 8) {
       unit_entry_count = 0;
       RETURN_IF_ERROR(stream.source->read_unit(end_unit, append_batch));
       entry_count += unit_entry_count;
+      ++end_unit;
+      // Only a source that fetches while it is read has a buffer.
+      if (stream.buffer && std::chrono::steady_clock::now() > deadline) break;
     }
     return entry_count;
   }

@@ -21,6 +21,7 @@ struct Stream {
   std::shared_ptr<SplitBuffer> buffer = nullptr;
   std::optional<UnitSource> source = std::nullopt;
   bool is_busy = false;  // A task opens source, or reads the units that end at units.begin.
+  bool has_restarted_scans = false;
 };
 
 struct PooledBuilder {

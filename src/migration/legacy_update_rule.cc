@@ -22,6 +22,11 @@ pb::TableSpec make_plain_table(pb::TableSpec table) {
 
 }  // namespace
 
+void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings) {
+  for (const char* name : {"learning-rate", "factor-learning-rate", "damping"})
+    settings.erase(name);
+}
+
 void clear_legacy_options(pb::TableSpec& table) {
   table.clear_has_rate_multiplier();
   table.clear_max_staleness_multiplier();

@@ -13,6 +13,9 @@ namespace spotps::migration {
 // Removes the options of release 0.1.0's update rule. The stored rows do not depend on them.
 void clear_legacy_options(pb::TableSpec& table);
 
+// Removes the options that had another meaning under the update rule of release 0.1.0.
+void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings);
+
 // Applies one table's pushed rows with the same bits as releases 0.1.0 and 0.2.0. Immutable.
 class LegacyUpdateRule {
  public:

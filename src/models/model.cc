@@ -36,6 +36,12 @@ class WeightScorer final : public Scorer {
 class CustomModel final : public Model {
  public:
   bool uses_fields() const override { return true; }
+  Status check_tables(const pb::ModelMetadata& metadata) const override {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}. Score it with spotps.torch.Predictor, or train with --validation and "
+                      "--slice-by, and read validation_labels and validation_slices in report.json",
+                      Model::check_tables(metadata).message());
+  }
   std::unique_ptr<input::RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
                                                       const pb::Workload& workload) const override {
     return std::make_unique<ExamplesBuilder>(

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/step_timer.h"
 #include "client/runtime/worker_runtime.h"
 #include "client/update_batch.h"
 #include "models/workload.h"
@@ -102,8 +103,16 @@ ModelLoader::ModelLoader(std::shared_ptr<client::WorkerRuntime> runtime, pb::Job
 ModelLoader::~ModelLoader() { runtime_->set_load_handler(nullptr); }
 
 void ModelLoader::run_attempt(uint64_t attempt_id, size_t unit_index) {
-  Result<std::vector<base::Buffer>> slices = encode_unit(unit_index);
+  const base::TimePoint start_time = std::chrono::steady_clock::now();
+  base::Duration read_time{};
+  Result<RecordBlock> block =
+      base::add_call_time(read_time, [&] { return units_.read_unit(unit_index); });
+  Result<std::vector<base::Buffer>> slices =
+      block.ok() ? encode_block(*std::move(block)) : block.status();
   if (slices.ok()) {
+    base::log_step(fmt::format("preparing load unit {}", unit_index),
+                   std::chrono::steady_clock::now() - start_time,
+                   fmt::format(": reading {:.3f} s", base::to_seconds(read_time)));
     runtime_->start_push(attempt_id, *std::move(slices), {});
     return;
   }
@@ -114,8 +123,7 @@ void ModelLoader::run_attempt(uint64_t attempt_id, size_t unit_index) {
   runtime_->release_attempt(attempt_id);
 }
 
-Result<std::vector<base::Buffer>> ModelLoader::encode_unit(size_t unit_index) const {
-  ASSIGN_OR_RETURN(RecordBlock block, units_.read_unit(unit_index));
+Result<std::vector<base::Buffer>> ModelLoader::encode_block(RecordBlock block) const {
   const pb::TableSpec& previous_table = units_.get_metadata().tables(block.table_index).spec();
   ASSIGN_OR_RETURN(const TableId table, find_continued_table(spec_, previous_table));
   protocol::RowLayout previous_layout = protocol::make_row_layout(previous_table);

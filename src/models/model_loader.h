@@ -25,7 +25,7 @@ class ModelLoader {
 
  private:
   void run_attempt(uint64_t attempt_id, size_t unit_index);
-  Result<std::vector<base::Buffer>> encode_unit(size_t unit_index) const;
+  Result<std::vector<base::Buffer>> encode_block(RecordBlock block) const;
 
   const std::shared_ptr<client::WorkerRuntime> runtime_;
   const pb::JobSpec spec_;

@@ -4,6 +4,7 @@
 #include "models/model.h"
 #include "models/scoring/run_scorer.h"
 #include "models/workload.h"
+#include "object_store/range_request.h"
 
 namespace spotps::models {
 namespace {
@@ -70,6 +71,7 @@ class WorkerInput {
   client::InputProgress get_progress() const {
     client::InputProgress progress{pipeline_.get_progress_count(),
                                    pipeline_.is_waiting_for_memory()};
+    progress.link_limited_time = object_store::get_link_limited_time();
     for (const input::UnitRange units : pipeline_.list_fetched_ranges()) {
       progress.fetched_ranges.push_back(convert_range(units));
     }

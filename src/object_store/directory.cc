@@ -23,9 +23,9 @@ Result<std::string> Directory::read_file(const std::string& name) {
 
 Result<std::string> Directory::read_unchanged_file(const std::string& name) {
   ASSIGN_OR_RETURN(const uint64_t size, get_file_size(name));
-  if (size == 0) return std::string();
-  ASSIGN_OR_RETURN(const auto bytes, map_file(name, size));
-  return std::string(reinterpret_cast<const char*>(bytes.get()), size);
+  std::string contents(size, '\0');
+  RETURN_IF_ERROR(read_range(name, size, 0, std::as_writable_bytes(std::span(contents))));
+  return contents;
 }
 
 Status Directory::check_file_size(const std::string& name, uint64_t byte_count) {

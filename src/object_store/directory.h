@@ -29,6 +29,10 @@ class FileWriter {
 
   // Overwrites the first bytes that were appended with header, and makes the contents durable.
   virtual Status finish_file(std::string_view header) = 0;
+
+  // Deletes an unfinished multipart upload even after a stop, in one attempt. Only the destructor
+  // may follow.
+  virtual void abort_upload() {}
 };
 
 // The files directly in a local directory or under an S3 prefix. Thread-safe. Errors name the file,
@@ -53,11 +57,6 @@ class Directory {
 
   virtual Result<uint64_t> get_file_size(const std::string& name) = 0;
 
-  // Copies a file into memory. Returns kDataLoss unless it has
-  // byte_count bytes, which must not be 0.
-  virtual Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,
-                                                            uint64_t byte_count) = 0;
-
   // Fills bytes from offset, in one request. Returns kDataLoss unless the file has file_size bytes.
   virtual Status read_range(const std::string& name, uint64_t file_size, uint64_t offset,
                             std::span<std::byte> bytes) = 0;
@@ -77,7 +76,7 @@ class Directory {
 
  private:
   // Fails if the file is replaced between its requests; read_file then starts again.
-  Result<std::string> read_unchanged_file(const std::string& name);
+  virtual Result<std::string> read_unchanged_file(const std::string& name);
 
   const std::string location_;
 };

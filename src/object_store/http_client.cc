@@ -41,16 +41,22 @@ struct Transfer {
   bool is_truncated = false;
   bool has_complete_headers = false;
   HttpAttempt attempt;
+  std::optional<SteadyClock::time_point> first_byte_time;
   char error_text[CURL_ERROR_SIZE] = {};
 };
 
 std::atomic<uint64_t> transfer_event_count = 0;
+std::atomic<uint64_t> received_byte_count = 0;
 
 size_t append_body(char* data, size_t /*element_size*/, size_t size, Transfer* transfer) {
   const HttpRequest& request = transfer->request;
   HttpResponse& response = transfer->attempt.response;
   base::get_curl().easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &response.status_code);
   transfer_event_count.fetch_add(1, std::memory_order_relaxed);
+  received_byte_count.fetch_add(size, std::memory_order_relaxed);
+  const SteadyClock::time_point now = SteadyClock::now();
+  if (!transfer->first_byte_time) transfer->first_byte_time = now;
+  response.body_time = now - *transfer->first_byte_time;
   size_t copied_size = 0;
   if (response.status_code == 206) {
     const std::span<char> free_bytes = request.destination.subspan(response.destination_size);
@@ -365,5 +371,7 @@ std::string describe_aws_error(const HttpResponse& response) {
 }
 
 uint64_t get_transfer_event_count() { return transfer_event_count; }
+
+uint64_t get_received_byte_count() { return received_byte_count; }
 
 }  // namespace spotps::object_store

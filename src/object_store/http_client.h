@@ -54,6 +54,7 @@ struct HttpResponse {
   std::string body;
   size_t destination_size = 0;  // The number of bytes written to the request's destination.
   bool is_incomplete = false;   // The transfer ended before the end of the body.
+  std::chrono::duration<double> body_time{0};  // From the body's first to its last byte.
 
   std::string get_header(const std::string& name) const {
     const auto entry = headers.find(name);
@@ -100,5 +101,7 @@ std::string describe_aws_error(const HttpResponse& response);
 
 // Returns a number that grows whenever a request of this process receives bytes or a response.
 uint64_t get_transfer_event_count();
+// Returns the size of all response bodies that this process has received.
+uint64_t get_received_byte_count();
 
 }  // namespace spotps::object_store

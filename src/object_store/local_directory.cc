@@ -93,13 +93,6 @@ class LocalDirectory final : public Directory {
     return file->get_size();
   }
 
-  Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,
-                                                    uint64_t byte_count) override {
-    const auto bytes = std::make_shared<std::vector<std::byte>>(byte_count);
-    RETURN_IF_ERROR(read_range(name, byte_count, 0, *bytes));
-    return std::shared_ptr<const std::byte>(bytes, bytes->data());
-  }
-
   Status read_range(const std::string& name, uint64_t file_size, uint64_t offset,
                     std::span<std::byte> bytes) override {
     ASSIGN_OR_RETURN(const auto file, files_.open_file(locate_file(name), base::OpenMode::kRead));

@@ -1,46 +1,44 @@
 #pragma once
 
 #include <chrono>
-#include <future>
 #include <memory>
-#include <stop_token>
+#include <string_view>
 
 #include "base/errors.h"
 #include "object_store/file_info.h"
 
 namespace spotps::object_store {
 
-// An asynchronous read of a range of a remote file. Thread-safe.
+// An asynchronous read of a range of a remote file. On a slow link it is sent in several parts.
+// Thread-safe.
 class RangeRequest {
  public:
-  // Queues the request on the process's thread pool, which starts those of the lowest rank first.
-  // Requires that libcurl is loaded.
+  // Queues the request on the process's thread pool. That starts the parts for which a reader waits
+  // first, and then those of the lowest rank. Requires that libcurl is loaded, and a positive size.
   RangeRequest(FileInfo file, uint64_t offset, size_t size, std::chrono::milliseconds retry_timeout,
                uint64_t rank);
   RangeRequest(const RangeRequest&) = delete;
   RangeRequest& operator=(const RangeRequest&) = delete;
   ~RangeRequest() { cancel_transfer(); }
 
-  uint64_t get_offset() const { return offset_; }
-  size_t get_size() const { return size_; }
   bool is_finished() const;
-  bool has_failed() const { return is_finished() && !bytes_.get().ok(); }
+  bool has_failed() const;
 
-  // Makes an unfinished request fail with kAborted.
-  void cancel_transfer() { stop_source_.request_stop(); }
+  // Makes the waits for bytes that have not arrived fail with kAborted.
+  void cancel_transfer();
 
-  // Returns the bytes, which live as long as the request.
-  Result<std::string_view> wait_for_bytes() const;
+  // Returns the range's bytes from offset in the file, at most max_size. They live as long as the
+  // request.
+  Result<std::string_view> wait_for_bytes(uint64_t offset, size_t max_size) const;
+
+  struct Transfer;
 
  private:
-  using Bytes = Result<std::unique_ptr<char[]>>;
-
-  const uint64_t offset_;
-  const size_t size_;
-  std::stop_source stop_source_;
-  // Shared with the pool, which discards its tasks at exit and would then break the promise.
-  std::shared_ptr<std::packaged_task<Bytes()>> transfer_;
-  std::shared_future<Bytes> bytes_;
+  const std::shared_ptr<Transfer> transfer_;  // Shared with the pool.
 };
+
+// Returns the time for which this process has continuously held requests back because its link is
+// slow, or zero if it does not now.
+std::chrono::steady_clock::duration get_link_limited_time();
 
 }  // namespace spotps::object_store

@@ -8,6 +8,7 @@
 #include "object_store/process_local.h"
 #include "object_store/range_request.h"
 #include "object_store/retry_policy.h"
+#include "object_store/transfer_window.h"
 
 namespace spotps::object_store {
 namespace {
@@ -15,8 +16,7 @@ namespace {
 constexpr uint64_t kSharedCapacity = 512 << 20;
 // Small, because the unneeded Parquet columns between the needed ones should not be fetched.
 constexpr uint64_t kMinRequestSize = 16 << 10;
-// A transfer of this size takes longer than the wait for its first byte.
-constexpr uint64_t kMaxRequestSize = 8 << 20;
+constexpr uint64_t kMaxRequestSize = TransferWindow::kMaxRequestSize;
 // A reader starts by taking up to this much of each range, such as a dictionary and a page.
 constexpr uint64_t kFirstReadSize = 2 << 20;
 constexpr size_t kCopySize = 256 << 10;  // Fits the L2 cache.
@@ -84,8 +84,9 @@ class ReadBuffer::Source final : public ByteSource {
     ASSIGN_OR_RETURN(const auto requests,
                      buffer_->acquire_requests(*this, {offset, offset + bytes.size()}));
     for (const std::shared_ptr<RangeRequest>& request : requests) {
-      ASSIGN_OR_RETURN(const std::string_view fetched, request->wait_for_bytes());
-      const size_t size = fetched.copy(bytes.data(), bytes.size(), offset - request->get_offset());
+      ASSIGN_OR_RETURN(const std::string_view fetched,
+                       request->wait_for_bytes(offset, bytes.size()));
+      const size_t size = fetched.copy(bytes.data(), bytes.size());
       bytes = bytes.subspan(size);
       offset += size;
     }

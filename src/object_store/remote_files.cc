@@ -248,11 +248,14 @@ class RemoteSource final : public ByteSource {
 
   size_t get_preferred_read_size() const override { return 8 << 20; }
 
+  std::chrono::duration<double> get_body_time() const { return body_time_; }
+
  private:
   // Returns the number of bytes read, at least 1. A server may send only the start of a range.
   Result<size_t> read_some(uint64_t offset, std::span<char> bytes) {
     ASSIGN_OR_RETURN(const HttpResponse response,
                      client_.fetch_range(offset, bytes, file_.version, rate_interval_));
+    body_time_ += response.body_time;
     // If new connections are no faster, they are tried less and less often.
     rate_interval_ = response.is_incomplete ? std::min(2 * rate_interval_, kMaxRateInterval)
                                             : kFirstRateInterval;
@@ -294,6 +297,7 @@ class RemoteSource final : public ByteSource {
   const RetryPolicy retry_;
   RangeClient client_;
   std::chrono::milliseconds rate_interval_ = kFirstRateInterval;
+  std::chrono::duration<double> body_time_{0};  // Of all responses.
 };
 
 }  // namespace
@@ -336,6 +340,14 @@ Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy&
 
 std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file, const RetryPolicy& retry) {
   return std::make_unique<RemoteSource>(file, retry);
+}
+
+Result<std::chrono::duration<double>> read_remote_range(const FileInfo& file,
+                                                        const RetryPolicy& retry, uint64_t offset,
+                                                        std::span<char> bytes) {
+  RemoteSource source(file, retry);
+  RETURN_IF_ERROR(source.read_at(offset, bytes));
+  return source.get_body_time();
 }
 
 }  // namespace spotps::object_store

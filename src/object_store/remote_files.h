@@ -19,4 +19,10 @@ Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy&
 // accepts any version.
 std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file, const RetryPolicy& retry = {});
 
+// Reads from such a source. Returns the time for which bytes arrived, without the latencies of the
+// responses and the waits between attempts.
+Result<std::chrono::duration<double>> read_remote_range(const FileInfo& file,
+                                                        const RetryPolicy& retry, uint64_t offset,
+                                                        std::span<char> bytes);
+
 }  // namespace spotps::object_store

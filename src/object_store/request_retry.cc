@@ -195,6 +195,8 @@ Result<HttpResponse> retry_request(HttpRequest request,
       spdlog::warn("a request to {} failed: {}; retrying for up to {} s",
                    get_url_origin(request.url), attempt.status.message(), remaining_time / 1s);
     }
+    // The server may have closed only this connection, and later bytes wait for these.
+    if (attempt_count == 1 && attempt.has_connected && response.status_code == 0) continue;
     const milliseconds delay =
         std::min(choose_delay(backoff, response), std::max(remaining_time, kFirstBackoff));
     const milliseconds slot_delay = is_throttled ? std::min(delay, kMaxSlotBackoff) : 0ms;

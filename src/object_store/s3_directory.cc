@@ -9,7 +9,6 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "base/aligned_buffer.h"
 #include "base/random.h"
 #include "object_store/process_local.h"
 #include "object_store/remote_files.h"
@@ -100,12 +99,9 @@ class S3Writer final : public FileWriter {
   S3Writer(Directory& directory, const std::string& name, const RetryPolicy& retry)
       : directory_(directory), name_(name), object_(directory.locate_file(name), retry) {}
 
-  ~S3Writer() override {
-    uploads_.clear();  // Waits for the requests.
-    if (upload_id_.empty() || object_.get_stop_token().stop_requested()) return;
-    const S3Object object(object_.get_url(), {std::chrono::seconds(0), object_.get_stop_token()});
-    static_cast<void>(object.send_request({.method = "DELETE"}, "?uploadId=" + upload_id_));
-  }
+  ~S3Writer() override { delete_upload(object_.get_stop_token()); }
+
+  void abort_upload() override { delete_upload({}); }
 
   void set_request_count(size_t request_count) override { request_count_ = request_count; }
 
@@ -140,6 +136,14 @@ class S3Writer final : public FileWriter {
     PartBuffer buffer;
     std::future<Result<std::string>> tag;  // Its destructor ends the use of buffer.
   };
+
+  void delete_upload(const std::stop_token& stop_token) {
+    uploads_.clear();  // Waits for the requests.
+    if (upload_id_.empty() || stop_token.stop_requested()) return;
+    const S3Object object(object_.get_url(), {std::chrono::seconds(0), stop_token});
+    static_cast<void>(
+        object.send_request({.method = "DELETE"}, "?uploadId=" + std::exchange(upload_id_, "")));
+  }
 
   Status start_upload() {
     ASSIGN_OR_RETURN(const HttpResponse response,
@@ -271,17 +275,6 @@ class S3Directory final : public Directory {
     return file.byte_count;
   }
 
-  Result<std::shared_ptr<const std::byte>> map_file(const std::string& name,
-                                                    uint64_t byte_count) override {
-    ASSIGN_OR_RETURN(const FileInfo file, describe_remote_file(locate_file(name), retry_));
-    RETURN_IF_ERROR(compare_sizes(name, file.byte_count, byte_count));
-    const auto buffer =
-        std::make_shared<base::AlignedBuffer>(base::allocate_for_random_access(byte_count));
-    const std::span bytes(reinterpret_cast<char*>(buffer->data()), byte_count);
-    RETURN_IF_ERROR(open_remote_file(file, retry_)->read_at(0, bytes));
-    return std::shared_ptr<const std::byte>(buffer, buffer->data());
-  }
-
   Status read_range(const std::string& name, uint64_t file_size, uint64_t offset,
                     std::span<std::byte> bytes) override {
     Status status = open_remote_file({locate_file(name), file_size}, retry_)
@@ -310,6 +303,13 @@ class S3Directory final : public Directory {
   }
 
  private:
+  Result<std::string> read_unchanged_file(const std::string& name) override {
+    ASSIGN_OR_RETURN(const FileInfo file, describe_remote_file(locate_file(name), retry_));
+    std::string contents(file.byte_count, '\0');
+    RETURN_IF_ERROR(open_remote_file(file, retry_)->read_at(0, contents));
+    return contents;
+  }
+
   // Probes each bucket once in a process.
   Result<S3Dialect> find_condition_dialect() {
     // Another job's probe must not delete this one's object.

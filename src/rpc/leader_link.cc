@@ -96,8 +96,12 @@ void LeaderLink::handle_close(net::ConnectionId connection, const Status& reason
     return send_hello(take_peer(connection).address, hello_time);
   }
   if (is_session || peer.hello_time) last_failed_address_ = peer.address;
+  const bool is_undecodable = reason.code() == ErrorCode::kInvalidArgument;
+  // The peer of a session has the same protocol, so its frame was corrupt.
+  if (is_session && is_undecodable)
+    spdlog::warn("reconnecting to coordinator {}: {}", peer.address, reason.message());
   const bool is_denial =
-      reason.code() == ErrorCode::kPermissionDenied || reason.code() == ErrorCode::kInvalidArgument;
+      reason.code() == ErrorCode::kPermissionDenied || (is_undecodable && !is_session);
   if (is_denial) {
     record_foreign_address(get_peer(connection).address,
                            fmt::format("refuses the connection ({})", reason.message()));

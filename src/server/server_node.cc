@@ -45,7 +45,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
       refuse_connection(connection, {}, message.status());
     } else if (link_.owns_connection(connection)) {
       if (link_.handle_message(connection, *message))
-        stop_on_error(handle_coordinator_message(*message));
+        stop_on_error(handle_coordinator_message(connection, *message));
     } else if (const Status error = check_recipient(*message); !error.ok()) {
       refuse_connection(connection, *message, error);
     } else if (message->has_coordinator_ping()) {
@@ -211,7 +211,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     }
   }
 
-  Status handle_coordinator_message(const pb::Message& message) {
+  Status handle_coordinator_message(net::ConnectionId connection, const pb::Message& message) {
     if (message.has_refusal()) {
       const Status refusal = protocol::convert_refusal(message.refusal());
       if (!job_ && refusal.code() == ErrorCode::kDataLoss) {
@@ -222,11 +222,19 @@ class ServerNode::Implementation final : public net::TransportHandler,
         return {};
       }
       if (refusal.code() == ErrorCode::kAborted && !job_) return rename_server(refusal);
+      // The hello was accepted, so a report was corrupt. The next report repeats its content.
+      if (refusal.code() == ErrorCode::kInvalidArgument && connection == accepted_connection_) {
+        spdlog::warn("reconnecting to coordinator {}, which refused a report: {}",
+                     link_.get_address(), refusal.message());
+        link_.restart_session();
+        return {};
+      }
       return make_error(refusal.code(), "coordinator {} refused this server: {}",
                         link_.get_address(), refusal.message());
     }
     if (!message.has_log_update()) return {};
 
+    accepted_connection_ = connection;
     const pb::LogUpdate& update = message.log_update();
     if (update.server_speed() != 0) speed_ = update.server_speed();
     if (update.disk_server_count() != 0) disk_server_count_ = update.disk_server_count();
@@ -371,6 +379,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
   RetainedLog log_;
   rpc::RunningClock clock_;
   rpc::LeaderLink link_;
+  net::ConnectionId accepted_connection_ = 0;  // Of the last log update.
   bool is_report_due_ = false;
   bool is_draining_ = false;
   bool has_job_files_ = !get_options().stored_job_ids.empty();  // That an unfinished job may need.

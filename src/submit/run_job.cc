@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/file_system.h"
+#include "base/step_timer.h"
 #include "base/text_format.h"
 #include "client/job_status.h"
 #include "data/parallel_scan.h"
@@ -18,14 +19,14 @@
 #include "protocol/spec_version.h"
 #include "submit/evaluation/validation_copy.h"
 #include "submit/job_errors.h"
-#include "submit/planning/input_copies.h"
-#include "submit/publication/job_output.h"
+#include "submit/output/job_output.h"
+#include "submit/output/mount_watchdog.h"
+#include "submit/output/snapshot_store.h"
+#include "submit/planning/job_command.h"
+#include "submit/preparation/input_copies.h"
 #include "submit/publication/job_results.h"
-#include "submit/publication/mount_watchdog.h"
-#include "submit/resume/job_command.h"
+#include "submit/publication/published_job.h"
 #include "submit/resume/job_upgrade.h"
-#include "submit/resume/model_identity.h"
-#include "submit/snapshots/snapshot_store.h"
 #include "submit/snapshots/snapshot_writer.h"
 #include "submit/training/divergence.h"
 #include "submit/training/init_model.h"
@@ -41,8 +42,6 @@ using namespace std::chrono_literals;
 constexpr base::Duration kMinPollInterval = 2ms;
 constexpr base::Duration kMaxPollInterval = 20ms;
 constexpr int kPollIntervalDivisor = 500;
-// For requests whose failure does not change the command's outcome.
-constexpr base::Duration kOptionalRequestTimeout = 5s;
 // This process loads the warm start after this long without a worker that can.
 constexpr base::Duration kWorkerLoaderTimeout = 1s;
 // The longest wait of the training for ValidationPrefetch.
@@ -52,62 +51,6 @@ constexpr uint32_t kTrainingDelayMs = 2000;
 constexpr base::Duration kBadRowSearchTimeout = 30s;
 // In the reason of each pause for a server that has seen another log, in every release.
 constexpr std::string_view kRollbackReason = "etcd was rolled back";
-
-// Returns whether spec is a second job of the command, and on the input, that metadata records.
-bool is_duplicate_job(const SubmitterOptions& options, const pb::JobSpec& spec,
-                      const pb::ModelMetadata& metadata) {
-  const auto& settings = metadata.job_settings();
-  return spec.command_fingerprint() == options.command_identity.command_fingerprint &&
-         check_model_identity(options, metadata, "").ok() &&
-         std::ranges::all_of(spec.settings(), [&](const auto& entry) {
-           return settings.contains(entry.first) && settings.at(entry.first) == entry.second;
-         });
-}
-
-// A command may have crashed between the model's publication and the log record, or have submitted
-// its job after its duplicate's publication. A restore of etcd may have revived the job.
-Status finish_job_if_sealed(const SubmitterOptions& options, const pb::ModelMetadata& metadata) {
-  ASSIGN_OR_RETURN(const auto client,
-                   client::OperatorClient::create(options.cluster, options.stop_token));
-  const base::Duration timeout = std::min(options.outage_timeout, kOptionalRequestTimeout);
-  ASSIGN_OR_RETURN(const pb::JobReply job, client->fetch_job(0, timeout));
-  const uint64_t job_id = job.spec().job_id();
-  const bool is_sealed = job.phase() == pb::PHASE_SEALED;
-  const bool is_published = job_id == metadata.job_id();
-  if (!protocol::is_unfinished(job.phase())) return {};
-  if (!is_published && !(is_sealed && is_duplicate_job(options, job.spec(), metadata))) return {};
-  RETURN_IF_ERROR(check_owns_job(options, job.spec()));
-  if (is_published && is_sealed) return finish_job(options, *client, job_id, "");
-  spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());
-  const auto request = client::make_control_request(pb::ControlRequest::CANCEL);
-  RETURN_IF_ERROR(client->control_job(job_id, request, timeout).status());
-  remove_job_files(job.spec());
-  return {};
-}
-
-// Returns nullopt unless the output has a model.
-Result<std::optional<uint64_t>> find_published_job(const SubmitterOptions& options) {
-  ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
-  ASSIGN_OR_RETURN(const bool has_model, output->has_model());
-  if (!has_model) return std::optional<uint64_t>();
-  ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
-                   models::read_model_metadata(output->get_model_location()));
-  return std::optional(metadata.job_id());
-}
-
-// For a job that this command has submitted or resumed, whatever has become of its input since.
-Status confirm_model_of_job(SubmitterOptions options, uint64_t job_id) {
-  options.job_id = job_id;
-  return confirm_published_model(options).status();
-}
-
-// The model is complete, whether or not the coordinator learns of it.
-void warn_if_unfinished(const Status& finish_status) {
-  if (finish_status.ok()) return;
-  spdlog::warn(
-      "the end of the job may not be logged; repeat the command if the cluster keeps the job: {}",
-      finish_status.message());
-}
 
 class JobRunner {
  public:
@@ -177,6 +120,7 @@ class JobRunner {
 
  private:
   Result<pb::JobSpec> start_job(const pb::JobReply& latest_job, pb::JobSpec spec) {
+    const base::StepTimer timer("submitting");
     job_id_ = spec.job_id();
     spec.mutable_submission()->set_output_hash(hash_output_location(options_));
     return protocol::is_unfinished(latest_job.phase()) ? resume_job(latest_job, std::move(spec))
@@ -322,13 +266,18 @@ class JobRunner {
     const base::TimePoint start_time = std::chrono::steady_clock::now();
     base::TimePoint last_loading_time = start_time;
     base::TimePoint last_worker_loader_time = start_time;
+    std::optional<base::StepTimer> load_timer;
+    std::optional<base::StepTimer> first_commit_timer(std::in_place, "reaching the first commit");
     while (true) {
       const base::TimePoint now = std::chrono::steady_clock::now();
       const bool delays_training =
           validation.needs_initial_rows() && now - last_loading_time < kMaxTrainingDelay;
       ASSIGN_OR_RETURN(const pb::JobStatus status, fetch_status(spec.job_id(), delays_training));
       if (status.phase() == pb::PHASE_SEALED) return {};
+      if (status.committed_unit_count() > 0) first_commit_timer.reset();
+      if (status.min_clock() >= 0) load_timer.reset();
       if (status.min_clock() < 0) {
+        if (!load_timer) load_timer.emplace("loading the initial rows");
         measurements_.warm_start_seconds = get_seconds_since(start_time);
         last_loading_time = now;
         if (status.loader_count() > 0) last_worker_loader_time = now;
@@ -434,7 +383,8 @@ class JobRunner {
               kJobPaused,
               "job {} is paused: {}\nThe log may lack committed work. If a coordinator disk with a "
               "later log exists, stop all coordinators before you use it, and start them on that "
-              "disk and two empty directories. Otherwise {} to discard the job.",
+              "disk and two empty directories. Otherwise continue from a snapshot with --restore, "
+              "or {} to discard the job.",
               job_id, job.failure_reason(), options_.discard_instruction);
         }
         return make_error(kJobPaused,
@@ -485,27 +435,6 @@ Status run_job_until_sealed(const SubmitterOptions& options, client::OperatorCli
                             const pb::JobSpec& spec) {
   JobRunner runner(options, client);
   return runner.explain_refusal(runner.run_until_sealed(spec));
-}
-
-Result<uint64_t> confirm_published_model(const SubmitterOptions& options) {
-  ASSIGN_OR_RETURN(const auto output, JobOutput::open(options));
-  const std::string location = output->get_model_location();
-  const Result<models::ModelFiles> model = models::find_model_files(location);
-  const Status status =
-      model.ok() ? check_parts_exist(*model->directory, model->metadata) : model.status();
-  if (!status.ok()) {
-    return make_error(status.code(), "{} already exists, and cannot be read: {}", location,
-                      status.message());
-  }
-  RETURN_IF_ERROR(output->restore_reports(model->metadata.job_id()));
-  RETURN_IF_ERROR(base::get_posix_file_system().sync_directory(options.output_directory));
-  if (!options.cluster.coordinators.empty()) {
-    warn_if_unfinished(finish_job_if_sealed(options, model->metadata));
-  }
-  RETURN_IF_ERROR(check_model_identity(options, model->metadata, location));
-  remove_all_snapshots(options);  // That command may have crashed.
-  base::print_diagnostic("This command has already published its model.\nModel: {}\n", location);
-  return model->metadata.job_id();
 }
 
 }  // namespace spotps::submit

@@ -19,9 +19,4 @@ Status run_job(const SubmitterOptions& options, const pb::JobSpec& spec);
 Status run_job_until_sealed(const SubmitterOptions& options, client::OperatorClient& client,
                             const pb::JobSpec& spec);
 
-// For an output that already has a model: returns its job ID if it is complete, and the same
-// command has published it from the same input. If options name a cluster that still has the
-// model's job, or a duplicate of it, that job is ended.
-Result<uint64_t> confirm_published_model(const SubmitterOptions& options);
-
 }  // namespace spotps::submit

@@ -8,7 +8,7 @@
 
 #include "client/operator_client.h"
 #include "protocol/job.pb.h"
-#include "submit/evaluation/quality_limits.h"
+#include "submit/quality_limits.h"
 
 namespace spotps::submit {
 

@@ -74,14 +74,31 @@ void read_row_values(const protocol::RowLayout& part_layout, const std::byte* ro
   widen_row(value_layout, row, values);
 }
 
-bool is_part_row_finite(const protocol::RowLayout& part_layout, const std::byte* row) {
-  if (!part_layout.is_narrow)
-    return are_floats_finite(row, part_layout.dimension + part_layout.state_count,
-                             kFloat32ExponentMask);
-  return are_floats_finite(row, part_layout.dimension,
-                           part_layout.is_float16 ? kFloat16ExponentMask : kBfloat16ExponentMask) &&
-         are_floats_finite(row + part_layout.state_offset, part_layout.state_count,
-                           kFloat32ExponentMask);
+[[gnu::flatten]] const std::byte* find_non_finite_row(const protocol::RowLayout& part_layout,
+                                                      std::span<const std::byte> rows,
+                                                      size_t stride) {
+  const auto find_row = [&](auto is_finite) -> const std::byte* {
+    for (size_t offset = 0; offset < rows.size(); offset += stride) {
+      if (!is_finite(&rows[offset])) return &rows[offset];
+    }
+    return nullptr;
+  };
+  if (part_layout.is_narrow) {
+    const uint16_t mask = part_layout.is_float16 ? kFloat16ExponentMask : kBfloat16ExponentMask;
+    return find_row([&](const std::byte* row) {
+      return are_floats_finite(row, part_layout.dimension, mask) &&
+             are_floats_finite(row + part_layout.state_offset, part_layout.state_count,
+                               kFloat32ExponentMask);
+    });
+  }
+  const auto find_wide_row = [&](size_t float_count) {
+    return find_row([=](const std::byte* row) {
+      return are_floats_finite(row, float_count, kFloat32ExponentMask);
+    });
+  };
+  // With a constant count, a row of `lr` takes a few instructions.
+  const size_t float_count = part_layout.dimension + part_layout.state_count;
+  return float_count == 2 ? find_wide_row(2) : find_wide_row(float_count);
 }
 
 std::string make_part_header(const pb::TableSpec& spec, uint64_t row_count) {

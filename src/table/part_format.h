@@ -40,8 +40,10 @@ inline void read_record_values(const protocol::RowLayout& part_layout, const std
   read_row_values(part_layout, record + kKeyBytes, values);
 }
 
-// Requires a table of float32 values.
-bool is_part_row_finite(const protocol::RowLayout& part_layout, const std::byte* row);
+// Returns the first row with a value or a state that is not finite, or nullptr. A row begins at
+// each multiple of stride in rows. Requires a table of float32 values.
+const std::byte* find_non_finite_row(const protocol::RowLayout& part_layout,
+                                     std::span<const std::byte> rows, size_t stride);
 
 // A part's records are checksummed in blocks of at most this size, or of one larger record.
 constexpr size_t kPartBlockBytes = size_t{4} << 20;

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/hash.h"
+#include "base/step_timer.h"
 #include "table/part_format.h"
 
 namespace spotps::table {
@@ -55,8 +56,9 @@ size_t get_max_lookup_key_count(const pb::TableSpec& spec) {
 class ShardWriter::PartWriter {
  public:
   PartWriter(object_store::Directory& directory, const pb::TableSpec& spec, const std::string& name,
-             protocol::ShardId shard)
+             protocol::ShardId shard, Totals& totals)
       : directory_(directory),
+        totals_(totals),
         spec_(spec),
         layout_(make_part_layout(spec)),
         record_bytes_(get_record_bytes(layout_)),
@@ -71,17 +73,25 @@ class ShardWriter::PartWriter {
       ASSIGN_OR_RETURN(file_, directory_.create_file(part_.file()));
       RETURN_IF_ERROR(file_->append_bytes(std::string(kPartHeaderBytes, '\0')));
     }
-    RETURN_IF_ERROR(
-        file_->append_bytes({reinterpret_cast<const char*>(records.data()), records.size()}));
+    RETURN_IF_ERROR(base::add_call_time(totals_.storage_time, [&] {
+      return file_->append_bytes({reinterpret_cast<const char*>(records.data()), records.size()});
+    }));
+    totals_.byte_count += records.size();
     add_to_checksums(records);
     return {};
+  }
+
+  void abort_upload() {
+    if (file_) file_->abort_upload();
   }
 
   bool has_open_file() const { return file_ != nullptr; }
 
   Result<pb::ModelPart> finish() {
     if (!file_) return part_.row_count() == 0 ? pb::ModelPart() : part_;
-    RETURN_IF_ERROR(file_->finish_file(make_part_header(spec_, part_.row_count())));
+    RETURN_IF_ERROR(base::add_call_time(totals_.storage_time, [&] {
+      return file_->finish_file(make_part_header(spec_, part_.row_count()));
+    }));
     file_.reset();
     if (part_.row_count() % block_row_count_ != 0) finish_block();
     part_.set_checksum(part_hash_.get_value());
@@ -104,20 +114,20 @@ class ShardWriter::PartWriter {
   void finish_block() { part_.add_block_checksums(std::exchange(block_hash_, {}).get_value()); }
 
   Status check_finite(std::span<const std::byte> records) const {
-    if (spec_.value_type() != pb::FLOAT32) return {};
-    for (size_t offset = 0; offset < records.size(); offset += record_bytes_) {
-      if (is_part_row_finite(layout_, &records[offset + kKeyBytes])) continue;
-      return make_error(kValueNotFinite,
-                        "training diverged: key {} of table {} has a value or an optimizer state "
-                        "that is not finite",
-                        load_unaligned<uint64_t>(&records[offset]), spec_.name());
-    }
-    return {};
+    if (spec_.value_type() != pb::FLOAT32 || records.empty()) return {};
+    const std::byte* const row =
+        find_non_finite_row(layout_, records.subspan(kKeyBytes), record_bytes_);
+    if (row == nullptr) return {};
+    return make_error(kValueNotFinite,
+                      "training diverged: key {} of table {} has a value or an optimizer state "
+                      "that is not finite",
+                      load_unaligned<uint64_t>(row - kKeyBytes), spec_.name());
   }
 
   base::IncrementalHash part_hash_;
   base::IncrementalHash block_hash_;
   object_store::Directory& directory_;
+  Totals& totals_;
   const pb::TableSpec& spec_;
   protocol::RowLayout layout_;
   size_t record_bytes_;
@@ -161,7 +171,7 @@ Status ShardWriter::append_to_part(uint32_t part_index, std::span<const std::byt
   if (!writer) {
     writer = std::make_unique<PartWriter>(
         directory_, tables_[static_cast<int>(part_index) % tables_.size()],
-        make_part_name(part_index, tables_.size(), shard_, name_suffix_), shard_);
+        make_part_name(part_index, tables_.size(), shard_, name_suffix_), shard_, totals_);
   }
   return writer->append_records(records);
 }
@@ -172,6 +182,10 @@ Status ShardWriter::finish_tables_before(uint32_t table_index) {
     RETURN_IF_ERROR(writer->finish().status());
   }
   return {};
+}
+
+void ShardWriter::abort_uploads() {
+  for (const auto& [index, writer] : parts_) writer->abort_upload();
 }
 
 Result<std::vector<pb::ModelPart>> ShardWriter::finish() {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/executor.h"
 #include "object_store/directory.h"
 #include "protocol/export.pb.h"
 #include "protocol/identifiers.h"
@@ -48,6 +49,11 @@ class ShardWriter {
  public:
   using TableSpecs = google::protobuf::RepeatedPtrField<pb::TableSpec>;
 
+  struct Totals {
+    uint64_t byte_count = 0;
+    base::Duration storage_time{};  // In the calls that write the files.
+  };
+
   // directory and tables must outlive the writer. With keeps_all_rows, the records that a model
   // omits are written to parts of their own.
   ShardWriter(object_store::Directory& directory, const TableSpecs& tables, protocol::ShardId shard,
@@ -66,6 +72,11 @@ class ShardWriter {
   // one more for each table. A part without rows has no file.
   Result<std::vector<pb::ModelPart>> finish();
 
+  // Calls FileWriter::abort_upload for the unfinished files.
+  void abort_uploads();
+
+  const Totals& get_totals() const { return totals_; }
+
  private:
   class PartWriter;
 
@@ -76,6 +87,7 @@ class ShardWriter {
   const protocol::ShardId shard_;
   const std::string name_suffix_;
   const bool keeps_all_rows_;
+  Totals totals_;
   std::map<uint32_t, std::unique_ptr<PartWriter>> parts_;  // Those that have records.
 };
 

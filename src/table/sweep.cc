@@ -10,6 +10,8 @@ namespace {
 
 // The keys of an average block in one step. Fewer would not hide the latency of memory.
 constexpr uint64_t kStepKeyCount = 256;
+// These take about 50 us.
+constexpr uint64_t kYieldKeyCount = 512;
 // Consecutive hashes fill several pages of the table with one call.
 constexpr size_t kAssignmentBatchSize = size_t{1} << 16;
 
@@ -37,6 +39,9 @@ void Sweep::add_update(const protocol::Slice& slice, float staleness_fraction,
     add_operation({&block, block.make_decoder(), nullptr, staleness_fraction, admission_epoch,
                    rounding_seed});
   }
+  if (!yield_ || key_count_ < kYieldKeyCount || !rows_.get_schema().has_windowed_table()) return;
+  finish();
+  yield_();
 }
 
 void Sweep::add_operation(const BlockOperation& operation) {

@@ -20,8 +20,11 @@ class Sweep {
 
   // If deferred is set, a window's step and all later operations on windowed tables are appended to
   // it, until stop_deferring. Their slices and outputs must stay valid until they have run.
-  explicit Sweep(ShardRows& rows, std::vector<DeferredOperation>* deferred = nullptr)
-      : rows_(rows), deferred_(deferred) {}
+  // If yield is set and the job has windows, add_update finishes the sweep and calls it after every
+  // few hundred keys. It may read the rows, which then have only whole slices.
+  explicit Sweep(ShardRows& rows, std::vector<DeferredOperation>* deferred = nullptr,
+                 absl::AnyInvocable<void()> yield = nullptr)
+      : rows_(rows), deferred_(deferred), yield_(std::move(yield)) {}
 
   void add_read(const protocol::Slice& slice, std::byte* output);
   // rounding_seed differs between commits, and decides how narrow rows are rounded.
@@ -55,6 +58,7 @@ class Sweep {
 
   ShardRows& rows_;
   std::vector<DeferredOperation>* const deferred_;
+  absl::AnyInvocable<void()> yield_;
   size_t deferred_step_count_ = 0;
   std::vector<BlockOperation> operations_;
   uint64_t key_count_ = 0;

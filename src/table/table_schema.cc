@@ -46,12 +46,9 @@ bool has_value(const protocol::Block& block, Predicate predicate) {
 
 Status validate_narrow_rows(const protocol::Block& block, const protocol::RowLayout& part_layout,
                             const std::string& table_name) {
-  for (size_t index = 0; index < block.key_count; ++index) {
-    if (is_part_row_finite(part_layout, block.values + index * block.row_bytes)) continue;
-    return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains NaN or infinity",
-                      table_name);
-  }
-  return {};
+  if (find_non_finite_row(part_layout, block.get_values(), block.row_bytes) == nullptr) return {};
+  return make_error(ErrorCode::kInvalidArgument, "an update of table {} contains NaN or infinity",
+                    table_name);
 }
 
 // Operation::kRenew.

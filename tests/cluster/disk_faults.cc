@@ -7,7 +7,8 @@
 // set. With $JOB_DISK_IS_DEVICE, stat reports another device to each process.
 // While a file DATA_DIRECTORY.speed exists, it holds the megabytes per second that the server
 // with that data directory can write. Each fsync of a directory "out" writes the names that it
-// has made durable to "out.synced".
+// has made durable to "out.synced". With $DISK_IS_BUFFERED, O_DIRECT and sync_file_range do
+// nothing, so that a write stays in the page cache until it is synced.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -17,6 +18,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstdarg>
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
@@ -29,6 +31,8 @@ bool is_fault_active(const char* name) {
   const char* directory = std::getenv("DISK_FAULT_DIRECTORY");
   return directory != nullptr && access((std::string(directory) + "/" + name).c_str(), F_OK) == 0;
 }
+
+bool is_disk_buffered() { return std::getenv("DISK_IS_BUFFERED") != nullptr; }
 
 void block_during_fault(const char* name) {
   constexpr useconds_t kPollIntervalMicroseconds = 10'000;
@@ -121,6 +125,20 @@ extern "C" int fsync(int descriptor) {
     }
   }
   return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
+
+extern "C" int fcntl(int descriptor, int command, ...) {
+  va_list arguments;
+  va_start(arguments, command);
+  auto argument = va_arg(arguments, intptr_t);
+  va_end(arguments);
+  if (command == F_SETFL && is_disk_buffered()) argument &= ~intptr_t{O_DIRECT};
+  return static_cast<int>(syscall(SYS_fcntl, descriptor, command, argument));
+}
+
+extern "C" int sync_file_range(int descriptor, off64_t offset, off64_t size, unsigned int flags) {
+  if (is_disk_buffered()) return 0;
+  return static_cast<int>(syscall(SYS_sync_file_range, descriptor, offset, size, flags));
 }
 
 extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {

@@ -9,12 +9,18 @@ import pytest
 from harness import REPOSITORY_DIRECTORY, SPOTPS_BINARY
 
 
+def require_parquet_module():
+    if not (SPOTPS_BINARY.parent / "parquet" / "libspotps_parquet.so").exists():
+        pytest.skip("requires `make install-optional`")
+
+
 def find_pyarrow_directory():
     """Returns the directory of a Python with pyarrow. Skips the test if pyarrow or the Parquet
     module is absent."""
+    require_parquet_module()
     prefix = subprocess.run([REPOSITORY_DIRECTORY / "tools" / "conda-environment", "find",
                              "pyarrow"], capture_output=True, text=True).stdout.strip()
-    if not prefix or not (SPOTPS_BINARY.parent / "parquet" / "libspotps_parquet.so").exists():
+    if not prefix:
         pytest.skip("requires `make install-optional`")
     return Path(prefix) / "bin"
 

@@ -35,10 +35,10 @@ class ServerGroup:
             "coordinator", "--listen", self.address, "--dashboard", "off", "--data-directory",
             directory / "coordinator")
 
-    def start_command(self, command, *arguments, limits=(), environment=None):
-        return self.start_process(
-            ["prlimit", *limits, "--",
-             *make_command([command, "--coordinators", self.address, *arguments])], environment)
+    def start_command(self, command, *arguments, limits=(), environment=None,
+                      coordinator_address=None):
+        arguments = [command, "--coordinators", coordinator_address or self.address, *arguments]
+        return self.start_process(["prlimit", *limits, "--", *make_command(arguments)], environment)
 
     def run_command(self, command, *arguments):
         return run_spotps(command, "--coordinators", self.address, *arguments, check=False)
@@ -57,7 +57,8 @@ class ServerGroup:
                 settings["machine"], "--listen", settings["address"], "--threads", 1,
                 "--data-directory", settings["data_directory"], *settings["options"],
                 limits=["--stack=1048576", *settings["limits"]],
-                environment=settings["environment"])
+                environment=settings["environment"],
+                coordinator_address=settings.get("coordinator_address"))
 
     def kill_servers(self, labels):
         """The coordinator notices the losses together."""

@@ -17,3 +17,8 @@ add_executable(snapshot_fuzzer EXCLUDE_FROM_ALL snapshot_fuzzer.cc
 target_include_directories(snapshot_fuzzer PRIVATE ..)
 target_link_libraries(snapshot_fuzzer PRIVATE spotps_submit spotps_coordinator)
 target_link_options(snapshot_fuzzer PRIVATE -fsanitize=fuzzer)
+
+add_executable(schema_fuzzer EXCLUDE_FROM_ALL schema_fuzzer.cc ../../src/cli/schema_file.cc
+                             ../../src/cli/yaml_document.cc)
+target_link_libraries(schema_fuzzer PRIVATE spotps_data yaml-cpp)
+target_link_options(schema_fuzzer PRIVATE -fsanitize=fuzzer)

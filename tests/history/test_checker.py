@@ -9,6 +9,7 @@ from history import workload
 from history.checker import check_history
 from history.outcomes import check_refused_pushes
 from history.records import Attempt, History, Read, Recorder, Rows, load_process_events
+from history.restores import ClusterLoss, discard_lost_attempts
 from history.runs import check_push_order, load_trace
 from spotps.faults.records import AppliedFault
 
@@ -253,3 +254,31 @@ def test_run_that_is_granted_with_the_welcome_keeps_its_length(tmp_path):
     history = History(2, 1, 0)
     load_trace(path, history, 0, 9)
     assert [attempt.run_length for attempt in history.attempts] == [2]
+
+
+@pytest.mark.parametrize("column", [0, 2, 3, 64, workload.WIDE_DIMENSION - 1])
+def test_wrong_column_of_a_wide_row_is_reported(column):
+    history = make_history()
+    rows = history.final_model[workload.FLOAT_TABLE]
+    wide_values = workload.expand_rows(rows.values, workload.WIDE_DIMENSION)
+    assert np.array_equal(workload.reduce_rows(wide_values), rows.values)
+    wide_values[7, column] *= 2
+    rows.values = workload.reduce_rows(wide_values)
+    assert find_kinds(history) == {"wrong_model"}
+
+
+def test_every_quantization_group_of_a_wide_row_has_every_column():
+    for group in np.split(workload.SOURCE_COLUMNS, range(64, workload.WIDE_DIMENSION, 64)):
+        assert set(group) == set(range(workload.CHECKED_DIMENSION))
+
+
+@pytest.mark.parametrize("snapshot_indexes, expected_kinds", [
+    pytest.param([0, 1, 2, 3], set(), id="a prefix"),
+    pytest.param([0, 1, 3], {"restored_history", "lost_acknowledgement"}, id="a gap"),
+])
+def test_snapshot_must_be_a_prefix_of_the_commits(snapshot_indexes, expected_kinds):
+    history = make_history()
+    history.attempts.insert(4, make_attempt(50, 0, 2, 3.4, "saved"))  # The restore gives it up.
+    loss = ClusterLoss(3.9, [history.commits[index] for index in snapshot_indexes])
+    assert {item.kind for item in discard_lost_attempts(history, [loss])} == expected_kinds
+    assert bool(find_kinds(history)) == bool(expected_kinds)

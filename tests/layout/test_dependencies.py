@@ -27,6 +27,12 @@ DEPENDENCIES = {
     "dashboard": {"client"},
     "cli": {"dashboard", "submit", "coordinator", "server"},
 }
+# Within these components, each directory may include only itself, those before it, and the files
+# that are in no directory.
+LAYERS = {
+    "submit": ["planning", "output", "training", "export", "evaluation", "preparation", "resume",
+               "publication", "snapshots", "scoring"],
+}
 # These implement or extend the public API in include/, whose namespace is spotps itself.
 PUBLIC_API_FILES = {"base/errors.cc", "base/errors.h", "client/runtime/unit.cc",
                     "client/runtime/worker.cc", "models/custom/unit_input.cc",
@@ -62,6 +68,23 @@ def test_every_component_is_listed_after_its_dependencies():
 def test_component_includes_only_its_dependencies(component):
     forbidden_names = {*DEPENDENCIES, ".."} - get_allowed_components(component)
     assert find_includes(SOURCE_DIRECTORY / component, forbidden_names) == []
+
+
+@pytest.mark.parametrize("component", LAYERS)
+def test_directories_of_a_component_include_only_earlier_ones(component):
+    layers, directory = LAYERS[component], SOURCE_DIRECTORY / component
+    assert {path.name for path in directory.iterdir() if path.is_dir()} == set(layers)
+    violations = [f"{path} includes {later}/" for index, layer in enumerate(layers)
+                  for path in list_source_files(directory / layer) for later in layers[index + 1:]
+                  if f'"{component}/{later}/' in path.read_text()]
+    assert violations == []
+
+
+def test_etcd_supervisor_has_no_io_of_its_own():
+    pattern = re.compile(r'"etcd/host/|"net/|<(?:thread|random|filesystem|fstream|unistd.h)>'
+                         r"|_clock::now|get_posix_file_system")
+    assert [str(path) for path in list_source_files(SOURCE_DIRECTORY / "etcd" / "supervisor")
+            if pattern.search(path.read_text())] == []
 
 
 def test_public_headers_include_no_component():

@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
 add_library(spotps_simulation STATIC ${sources})
 target_include_directories(spotps_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -12,6 +12,7 @@ add_test(NAME simulation_seeds_with_identity_faults COMMAND simulate --seed 2001
 add_test(NAME simulation_seeds_with_zones COMMAND simulate --seed 4001 --count 500)
 add_test(NAME simulation_seeds_with_snapshots COMMAND simulate --snapshots --seed 851 --count 300)
 add_test(NAME simulation_seeds_with_combined_faults COMMAND simulate --combined --count 100)
+add_test(NAME simulation_seeds_of_etcd_membership COMMAND simulate --membership --count 300)
 
 add_executable(failure_cases_test assignments_test.cc checkpoint_crash_test.cc failure_cases_test.cc
                store_rollback_test.cc)

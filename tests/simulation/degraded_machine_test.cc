@@ -331,6 +331,58 @@ TEST_F(LargeCheckpointTest, EvictsNoServerOfSimilarDisks) {
   expect_no_running_server_lost();
 }
 
+// A WAL write waits several hundred milliseconds. A test can be skipped only after its fixture's
+// construction, so this one is created in the test's body.
+class SaturatedDiskCluster : public LargeCheckpointTest {
+ public:
+  size_t count_servers_evicted_without_a_fault() {
+    disk_bytes_per_second *= 0.07;
+    limit_disks(/*speed_ratio=*/1.05);
+    measure_throughput(60s);
+    const pb::JobStatus status = get_status();
+    return std::ranges::count_if(status.servers(), [](const pb::ServerStatus& server) {
+      return server.last_error().starts_with("it was too slow");
+    });
+  }
+
+  double measure_restart_gap_on_a_shared_disk(bool loses_files) {
+    disk_bytes_per_second *= 0.6;
+    limit_disks(/*speed_ratio=*/1);
+    for (Host& server : cluster.servers) server.disk->share_device(*cluster.servers.front().disk);
+    EXPECT_LE(measure_throughput(10s).max_gap_seconds, 1);
+    Host& server = cluster.servers[kPlainServerIndex];
+    cluster.crash_host(server, /*is_power_loss=*/false);
+    if (loses_files) server.disk->replace_entries({});
+    cluster.start_host(server);
+    return measure_throughput(30s).max_gap_seconds;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+class SaturatedDiskTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (std::getenv("SPOTPS_LONG_TESTS") == nullptr) GTEST_SKIP() << "requires SPOTPS_LONG_TESTS=1";
+  }
+};
+
+// An expected failure: journal/bugs/saturated-disks-evict-healthy-servers.md.
+TEST_F(SaturatedDiskTest, CheckpointsEvictNoHealthyServer) {
+  const size_t evicted_count = SaturatedDiskCluster().count_servers_evicted_without_a_fault();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evicted_count, 0), "");
+}
+
+// An expected failure: journal/bugs/shared-disk-stops-commits-after-restart.md.
+TEST_F(SaturatedDiskTest, RestartOnASharedDiskStopsCommitsForAtMostTwoSeconds) {
+  for (const bool loses_files : {false, true}) {
+    const double gap_seconds =
+        SaturatedDiskCluster().measure_restart_gap_on_a_shared_disk(loses_files);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(gap_seconds, 2), "");
+  }
+}
+
 // Keeps up to one coordinator and half of the servers faulty, but never both copies of a shard.
 class OverlappingFaultsTest : public LoadedClusterTest {
  protected:

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 
+#include "simulation/membership/membership_run.h"
 #include "simulation/random_run.h"
 
 namespace {
@@ -52,6 +53,7 @@ int main(int argc, char** argv) {
   bool is_tracing = false;
   bool takes_snapshots = false;
   bool combines_faults = false;
+  bool supervises_etcd = false;
   CLI::App app("Runs the production nodes in a deterministic simulation and checks P1-P5.");
   app.add_option("--seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of seeds");
@@ -61,6 +63,7 @@ int main(int argc, char** argv) {
   app.add_flag("--snapshots", takes_snapshots, "Also take snapshots, and restore them");
   app.add_flag("--combined", combines_faults,
                "Lose power, disks and zones during merges, restarts, moves and snapshots");
+  app.add_flag("--membership", supervises_etcd, "Run etcd's supervisors instead of a job");
   CLI11_PARSE(app, argc, argv);
   std::signal(SIGABRT, report_crash);
   std::signal(SIGSEGV, report_crash);
@@ -77,7 +80,8 @@ int main(int argc, char** argv) {
     while (failed_count < max_failure_count &&
            (current_seed = next_seed++) < first_seed + seed_count) {
       const RunResult result =
-          combines_faults
+          supervises_etcd ? spotps::simulation::run_membership_faults(current_seed, is_tracing)
+          : combines_faults
               ? spotps::simulation::run_job_with_combined_faults(current_seed, is_tracing)
               : spotps::simulation::run_random_job(current_seed, is_tracing, takes_snapshots);
       const std::lock_guard lock(mutex);

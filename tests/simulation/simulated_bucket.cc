@@ -40,9 +40,6 @@ class BucketDirectory final : public object_store::Directory {
     return deny_access();
   }
   Result<uint64_t> get_file_size(const std::string&) override { return deny_access(); }
-  Result<std::shared_ptr<const std::byte>> map_file(const std::string&, uint64_t) override {
-    return deny_access();
-  }
   Status read_range(const std::string&, uint64_t, uint64_t, std::span<std::byte>) override {
     return deny_access();
   }

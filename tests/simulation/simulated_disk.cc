@@ -186,9 +186,9 @@ void SimulatedDisk::cancel_crash() { operations_until_crash_.reset(); }
 void SimulatedDisk::account_write(uint64_t byte_count) {
   written_bytes += byte_count;
   if (std::isinf(write_bytes_per_second)) return;
-  idle_time_ = std::max(idle_time_, simulator_.now()) +
-               base::from_seconds(byte_count / write_bytes_per_second);
-  simulator_.blocked_duration = idle_time_ - simulator_.now();
+  *idle_time_ = std::max(*idle_time_, simulator_.now()) +
+                base::from_seconds(byte_count / write_bytes_per_second);
+  simulator_.blocked_duration = *idle_time_ - simulator_.now();
 }
 
 Status SimulatedDisk::begin_modification() {

@@ -55,6 +55,9 @@ class SimulatedDisk final : public base::FileSystem {
   // Makes the calling background task wait for this write, and for those before it.
   void account_write(uint64_t byte_count);
 
+  // Writes to this file system and to other then wait in one queue.
+  void share_device(const SimulatedDisk& other) { idle_time_ = other.idle_time_; }
+
   double write_bytes_per_second = INFINITY;
   uint64_t written_bytes = 0;
 
@@ -77,7 +80,7 @@ class SimulatedDisk final : public base::FileSystem {
   std::vector<DirectoryChange> unsynced_changes_;
   std::optional<uint64_t> operations_until_crash_;
   base::Task crash_;
-  base::TimePoint idle_time_;
+  std::shared_ptr<base::TimePoint> idle_time_ = std::make_shared<base::TimePoint>();
 };
 
 }  // namespace spotps::simulation

@@ -12,20 +12,23 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from . import volatile_disk
 from .checker import check_history, summarize_history
 from .job_sequence import JobSequence
 from .recording import Interruption, Recording, RunSpec
 from .restore_sequence import RestoreSequence
 from .split_sequence import PausedSplitSequence, SplitSequence
+from .workload import WIDE_DIMENSION
 
 # These have no scenario file: they run consecutive jobs on separately started nodes.
 SEQUENCE_SCENARIOS = {"lifecycle": JobSequence, "runs": JobSequence, "splits": SplitSequence,
                       "paused_splits": PausedSplitSequence, "restores": RestoreSequence}
+POWER_SCENARIOS = ("power_losses", "power_loss_restores")
 SCENARIOS = ("workers", "processes", "cuts", "disks", "restarts", "overlaps", "checkpoints",
              "slow_server", "coordinator_pauses", "failovers", "large_updates", "small_disks",
              "degraded", "overlaps_with_quorum", *SEQUENCE_SCENARIOS, "zones", "three_replicas",
              "restarts_in_place", "log_only_overlaps", "zones_with_snapshots", "mass_revocations",
-             "total_revocations", "zone_returns")
+             "total_revocations", "zone_returns", "wide_rows", *POWER_SCENARIOS)
 SHORT_CHECKPOINT_INTERVAL_MS = 200
 LARGE_UPDATE_PROBABILITY = 0.1
 SMALL_DISK_BYTES = 512 << 20
@@ -49,6 +52,22 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path,
                         help="the parent of the runs' files, which are kept after a violation")
     return parser.parse_args()
+
+
+def add_power_losses(spec: RunSpec) -> RunSpec:
+    spec = replace(spec, clock_count=spec.clock_count // 2, dimension=WIDE_DIMENSION,
+                   loses_power=True, checkpoint_interval_ms=5 * SHORT_CHECKPOINT_INTERVAL_MS,
+                   min_merge_count=1)
+    if spec.scenario == "power_loss_restores":
+        return replace(spec, server_count=6,
+                       train_options=("--zones=3", "--replicas=3", "--snapshot-interval-seconds=1"),
+                       interruptions=tuple(Interruption("training", True, fraction, True)
+                                           for fraction in (0.35, 0.7)))
+    return replace(spec, large_update_probability=LARGE_UPDATE_PROBABILITY / 2,
+                   expected_log_pattern="takes back",
+                   interruptions=(*(Interruption("training", True, fraction)
+                                    for fraction in (0.2, 0.45, 0.5, 0.8)),
+                                  Interruption("export", True)))
 
 
 def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> RunSpec:
@@ -97,6 +116,11 @@ def make_run_spec(scenario: str, bound: int, seed: int, initial_model: Path) -> 
                        expected_log_pattern="takes back [1-9]")
     if scenario == "three_replicas":
         return replace(spec, server_count=5, train_options=("--replicas=3",))
+    if scenario == "wide_rows":
+        return replace(spec, clock_count=spec.clock_count // 2, dimension=WIDE_DIMENSION,
+                       checkpoint_interval_ms=5 * SHORT_CHECKPOINT_INTERVAL_MS, min_merge_count=1)
+    if scenario in POWER_SCENARIOS:
+        return add_power_losses(spec)
     if scenario != "restarts":
         return spec
     kills_everything = (seed + bound_index) // 2 % 2 == 1
@@ -141,6 +165,9 @@ def main() -> None:
     initial_model = directory / INITIAL_RUN.get_name() / "out" / "model"
     specs = [make_run_spec(scenario, bound, seed, initial_model) for seed, scenario, bound
              in itertools.product(arguments.seeds, arguments.scenarios, arguments.bounds)]
+    if not volatile_disk.is_supported() and any(spec.loses_power for spec in specs):
+        print(f"skipped {' and '.join(POWER_SCENARIOS)}, which require root and a loop device")
+        specs = [spec for spec in specs if not spec.loses_power]
     if arguments.checkpoint_interval_ms:
         specs = [replace(spec, checkpoint_interval_ms=arguments.checkpoint_interval_ms)
                  for spec in specs]

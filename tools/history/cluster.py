@@ -9,6 +9,8 @@ from pathlib import Path
 
 from spotps.faults.cluster import LocalCluster, get_host, read_parent_pid
 
+from .volatile_disk import VolatileDisk
+
 
 def parse_replica_comparison(output: str) -> tuple[int, int]:
     """Returns the numbers of shards whose digests match and differ."""
@@ -46,10 +48,13 @@ class ObservedCluster(LocalCluster):
         self.send_signal([process for process in self.list_processes("machine")
                           if process.index == index], signal.SIGKILL)
 
-    def kill_all_processes(self) -> None:
+    def kill_all_processes(self, disk: VolatileDisk | None) -> None:
         """Stops every node first, so that none can react to the death of another."""
         processes = self.list_processes("machine") + self.list_processes("worker")
         self.send_signal(processes, signal.SIGSTOP)
+        if disk:
+            os.kill(self.train_pid, signal.SIGSTOP)
+            disk.cut_power()
         os.kill(self.train_pid, signal.SIGKILL)
 
 

@@ -151,7 +151,7 @@ class JobSequence:
         else:
             history = History(recording.PARTITION_COUNT, spec.clock_count // 3,
                               spec.staleness_bound)
-            arguments = list(recording.JOB_OPTIONS)
+            arguments = [*recording.JOB_OPTIONS, *workload.make_table_options()]
         arguments.append(f"--clocks={history.clock_count}")
         if self._jobs and not self._has_runs:
             model_directory = self._directory / self._jobs[0].name / "model"

@@ -1,9 +1,11 @@
 """Runs one job under the fault tool, interrupts and resumes it, and collects its history."""
 
+import contextlib
 import math
 import os
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 import time
@@ -15,7 +17,10 @@ from check_integer_sums import read_commits
 from . import records, workload
 from .cluster import ObservedCluster, find_cluster
 from .disk_use import check_disk_use
+from .merges import MergeCounter
 from .records import History, Violation
+from .restores import ClusterLoss, discard_lost_attempts, parse_commits
+from .volatile_disk import VolatileDisk
 
 SCENARIO_DIRECTORY = Path(__file__).parent / "scenarios"
 PARTITION_COUNT = 16
@@ -26,7 +31,7 @@ TIMEOUT_SECONDS = 400
 POLL_SECONDS = 0.002
 STATUS_POLL_SECONDS = 0.25
 COMPARISON_INTERVAL_SECONDS = 5
-JOB_OPTIONS = ["--model=custom", *workload.TABLE_OPTIONS, f"--partitions={PARTITION_COUNT}",
+JOB_OPTIONS = ["--model=custom", f"--partitions={PARTITION_COUNT}",
                f"--workers={WORKER_COUNT}", f"--shards={workload.SHARD_COUNT}",
                f"--compute-time-ms={COMPUTE_TIME_MS}"]
 
@@ -42,11 +47,13 @@ class Interruption:
     """Kills the active coordinator's machine, or every process, when a phase is observed.
 
     phase is "warm_start", "training" (from the given fraction of the clocks) or "export".
+    erases_cluster also waits for a snapshot, and then removes every node's data directory.
     """
 
     phase: str
     kills_everything: bool
     clock_fraction: float = 0
+    erases_cluster: bool = False
 
 
 @dataclass(frozen=True)
@@ -63,9 +70,13 @@ class RunSpec:
     server_disk_bytes: int | None = None
     server_count: int = SERVER_COUNT
     train_options: tuple[str, ...] = ()
+    dimension: int = workload.CHECKED_DIMENSION
+    # Whether an interruption that kills every process also loses the unsynced writes.
+    loses_power: bool = False
     # These show that the run has covered what it is for.
     expected_log_pattern: str = ""
     min_silent_worker_count: int = 0  # At once.
+    min_merge_count: int = 0
 
     def get_name(self) -> str:
         transport = "tls" if self.uses_tls else "tcp"
@@ -79,7 +90,8 @@ class Recording:
         self.history = History(PARTITION_COUNT, spec.clock_count, spec.staleness_bound)
         self.violations: list[Violation] = []
         self.notes: list[str] = []
-        self.output_directory = directory / "out"
+        self._disk = VolatileDisk(directory / "disk") if spec.loses_power else None
+        self.output_directory = directory / ("disk/out" if self._disk else "out")
         self._spec = spec
         self._binary = binary
         self._directory = directory
@@ -90,14 +102,47 @@ class Recording:
         self._next_comparison_time = time.monotonic() + COMPARISON_INTERVAL_SECONDS
         self._active_index = 0
         self._outage_start_time: float | None = None
+        self._merge_counter = MergeCounter(self.output_directory / "cluster")
+        self._erases_cluster = False
+        self._losses: list[ClusterLoss] = []
 
     def run_job(self) -> bool:
         """Returns whether the job exported a model; if so, history is complete."""
         self._history_directory.mkdir(parents=True)
-        start_count = 1
-        while self._run_train(start_count) and not (self.output_directory / "model").exists():
-            start_count += 1
+        with self._disk or contextlib.nullcontext():
+            if self._disk:
+                self._link_log_directory()
+            start_count = 1
+            while self._run_train(start_count):
+                self._prepare_restart()
+                if (self.output_directory / "model").exists():
+                    break
+                start_count += 1
+            return self._collect_results()
+
+    def _link_log_directory(self) -> None:
+        """The logs are never synced, so they stay outside the volatile disk."""
+        (self._directory / "logs").mkdir()
+        self.output_directory.mkdir()
+        (self.output_directory / "logs").symlink_to(self._directory / "logs")
+        subprocess.run(["sync", "--file-system", self.output_directory], check=True)
+
+    def _prepare_restart(self) -> None:
+        if self._disk:
+            self._disk.restore_power()
+        if self._erases_cluster:
+            shutil.rmtree(self.output_directory / "cluster")
+            text = self._list_snapshots()[-1].with_name("commits.tsv").read_bytes()
+            self._losses.append(ClusterLoss(time.monotonic(), parse_commits(text)))
+            self.notes.append(f"restored {len(self._losses[-1].commits)} units")
+
+    def _list_snapshots(self) -> list[Path]:
+        return sorted(self.output_directory.glob("snapshots/*/model.json"))
+
+    def _collect_results(self) -> bool:
         self.notes += [f"missed {interruption.phase}" for interruption in self._interruptions]
+        if self._spec.min_merge_count:
+            self._check_merge_count()
         if self._spec.server_disk_bytes:
             self.violations += check_disk_use(self.output_directory / "logs")
         if not any(re.search(self._spec.expected_log_pattern, path.read_text())
@@ -108,8 +153,16 @@ class Recording:
             self.violations.append(Violation("unfinished", f"see {self._directory}/train.log"))
             return False
         self._load_history()
+        self.violations += discard_lost_attempts(self.history, self._losses)
         self._record_silent_workers()
         return True
+
+    def _check_merge_count(self) -> None:
+        merge_count = self._merge_counter.merge_count
+        self.notes.append(f"{merge_count} merges")
+        if merge_count < self._spec.min_merge_count:
+            self.violations.append(Violation("missing_coverage", f"{merge_count} merges; expected "
+                                             f"at least {self._spec.min_merge_count}"))
 
     def _make_train_command(self) -> list[str]:
         spec = self._spec
@@ -117,6 +170,7 @@ class Recording:
                                      str(self._history_directory), str(self._finish_path),
                                      str(spec.large_update_probability)])
         return [str(self._binary), "train", *JOB_OPTIONS, f"--clocks={spec.clock_count}",
+                *workload.make_table_options(spec.dimension),
                 f"--staleness={spec.staleness_bound}", f"--servers={spec.server_count}",
                 f"--worker-command={worker_command}", *spec.train_options,
                 f"--output={self.output_directory}", *(["--tls"] if spec.uses_tls else []),
@@ -133,9 +187,13 @@ class Recording:
                    str(self._directory / f"faults-{start_count}"), str(scenario_path), "--",
                    *self._make_train_command()]
         environment = make_environment(self._binary)
+        if self._spec.server_disk_bytes or self._disk:
+            environment["LD_PRELOAD"] = str(self._binary.parent / "libdisk_faults.so")
         if self._spec.server_disk_bytes:
-            environment |= {"LD_PRELOAD": str(self._binary.parent / "libdisk_faults.so"),
-                            "JOB_DISK_BYTES": str(self._spec.server_disk_bytes)}
+            environment["JOB_DISK_BYTES"] = str(self._spec.server_disk_bytes)
+        if self._disk:
+            # The image has no volatile cache, so a direct write would survive without fdatasync.
+            environment["DISK_IS_BUFFERED"] = "1"
         with (self._directory / "train.log").open("ab") as log_file, subprocess.Popen(
                 command, env=environment, stdout=log_file, stderr=log_file) as tool:
             try:
@@ -158,7 +216,8 @@ class Recording:
             if interruption and interruption.phase == "warm_start" and phase == "training":
                 self.notes.append(f"missed {self._interruptions.pop(0).phase}")
             elif (cluster and interruption and interruption.phase == phase and
-                  clock_fraction >= interruption.clock_fraction):
+                  clock_fraction >= interruption.clock_fraction and
+                  (not interruption.erases_cluster or self._list_snapshots())):
                 self._apply_interruption(cluster, self._interruptions.pop(0))
                 if interruption.kills_everything:
                     return True
@@ -179,6 +238,8 @@ class Recording:
         if self._outage_start_time:
             self.history.outages.append((self._outage_start_time, time.monotonic()))
             self._outage_start_time = None
+        if self._spec.min_merge_count:
+            self._merge_counter.observe_files()
         is_idle = (status["committed_unit_count"] == status["total_unit_count"] - 1 and
                    status["under_replicated_shard_count"] == 0)
         if is_idle or time.monotonic() >= self._next_comparison_time:
@@ -194,9 +255,12 @@ class Recording:
             self._finish_path.touch()
 
     def _apply_interruption(self, cluster: ObservedCluster, interruption: Interruption) -> None:
+        self._erases_cluster = interruption.erases_cluster
         if interruption.kills_everything:
-            self._outage_start_time = self._outage_start_time or time.monotonic()
-            cluster.kill_all_processes()
+            # discard_lost_attempts records the outage of a restore.
+            if not interruption.erases_cluster:
+                self._outage_start_time = self._outage_start_time or time.monotonic()
+            cluster.kill_all_processes(self._disk)
         else:
             cluster.kill_machine(self._active_index)
         target = "everything" if interruption.kills_everything else "a machine"

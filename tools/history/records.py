@@ -13,7 +13,7 @@ import numpy as np
 
 from spotps.faults.records import AppliedFault
 
-from .workload import CHECKED_DIMENSION, CHECKED_TABLES, WINDOW_TABLE, Array
+from .workload import CHECKED_DIMENSION, CHECKED_TABLES, WINDOW_TABLE, Array, reduce_rows
 
 FORMAT_VERSION = 1
 
@@ -145,9 +145,10 @@ def read_model(directory: Path) -> dict[str, Rows]:
     for table in json.loads((directory / "model.json").read_text())["tables"]:
         if table["spec"]["name"] in CHECKED_TABLES:
             records = np.concatenate([np.load(directory / part["file"]) for part in table["parts"]])
-            model[table["spec"]["name"]] = Rows(records["key"], records["values"])
+            model[table["spec"]["name"]] = Rows(records["key"], reduce_rows(records["values"]))
             if table["spec"]["name"] == WINDOW_TABLE:
-                model[WINDOW_TABLE].momenta = records["state"][:, -CHECKED_DIMENSION:]
+                dimension = records["values"].shape[1]
+                model[WINDOW_TABLE].momenta = reduce_rows(records["state"][:, -dimension:])
     return model
 
 

@@ -1,6 +1,5 @@
 """One job that writes snapshots to a bucket under faults, and is restored from them twice."""
 
-import math
 import time
 from pathlib import Path
 from typing import Any, Iterator
@@ -8,15 +7,13 @@ from typing import Any, Iterator
 from . import runs
 from .checker import check_history
 from .job_sequence import Job, JobSequence
-from .outcomes import describe_attempt
 from .recording import RunSpec
 from .records import Violation
+from .restores import ClusterLoss, discard_lost_attempts, parse_commits
 
 SNAPSHOT_PREFIX = "/bucket/output/snapshots/"
 # Two complete ones, and one that is being written or removed.
 MAX_SNAPSHOT_COUNT = 3
-
-Commit = tuple[int, int, int]
 
 
 class RestoreSequence(JobSequence):
@@ -24,8 +21,7 @@ class RestoreSequence(JobSequence):
 
     def __init__(self, spec: RunSpec, binary: Path, directory: Path) -> None:
         super().__init__(spec, binary, directory)
-        # The time of each loss, and the commits of the newest snapshot at that time.
-        self._losses: list[tuple[float, list[Commit]]] = []
+        self._losses: list[ClusterLoss] = []
 
     def _select_request_fault(self, request: Any) -> str | None:
         return None
@@ -68,10 +64,8 @@ class RestoreSequence(JobSequence):
         if len(manifest_paths) > MAX_SNAPSHOT_COUNT:
             self.violations.append(Violation("snapshot_count", str(manifest_paths)))
         text = self._storage.objects[manifest_paths[-1].replace("model.json", "commits.tsv")][0]
-        self._losses.append((time.monotonic(), [
-            (int(partition), int(clock), int(attempt_id))
-            for partition, clock, attempt_id in map(bytes.split, text.splitlines())]))
-        self.notes.append(f"restored {len(self._losses[-1][1])} units")
+        self._losses.append(ClusterLoss(time.monotonic(), parse_commits(text)))
+        self.notes.append(f"restored {len(self._losses[-1].commits)} units")
 
     def _restore_job(self, job: Job, *options: str) -> None:
         self._start_submitter(Job(job.name, [*job.arguments, *options], job.history))
@@ -81,29 +75,7 @@ class RestoreSequence(JobSequence):
 
     def _check_results(self, job: Job, output_directory: Path) -> Iterator[Violation]:
         history = job.history
-        start_time = -math.inf
-        for loss_time, commits in self._losses:
-            if history.commits[:len(commits)] != commits:
-                yield Violation("restored_history", "commits.tsv lacks a snapshot's commits")
-            attempt_ids = {attempt_id for _, _, attempt_id in commits}
-            last_push_time = max(attempt.push_time for attempt in history.attempts
-                                 if attempt.attempt_id in attempt_ids)
-            lost_attempts = [attempt for attempt in history.attempts
-                             if start_time <= attempt.start_time < loss_time and
-                             attempt.attempt_id not in attempt_ids]
-            for attempt in lost_attempts:
-                if attempt.outcome == "saved" and attempt.end_time < last_push_time:
-                    yield Violation("lost_acknowledgement", f"{describe_attempt(attempt)} was "
-                                    "saved before a unit of the snapshot, which lacks it")
-            # Any of these in commits.tsv is then a commit without a push.
-            lost_ids = {attempt.attempt_id for attempt in lost_attempts}
-            history.attempts = [attempt for attempt in history.attempts
-                                if attempt.attempt_id not in lost_ids]
-            # The history has no commit between the snapshot and the restored job's first attempt.
-            history.outages.append((last_push_time, min(
-                attempt.start_time for attempt in history.attempts
-                if attempt.start_time > loss_time)))
-            start_time = loss_time
+        yield from discard_lost_attempts(history, self._losses)
         yield from runs.check_run_results(history, output_directory, self._binary)
         yield from check_history(history, has_values=False)
         if (output_directory / "snapshots").exists():

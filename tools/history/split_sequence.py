@@ -18,7 +18,8 @@ ROW_COUNT = 1_000_000
 OBJECT_COUNT = 48
 WORKER_COUNT = 6
 COMPUTE_TIME_MS = 30
-CHANGED_OBJECT_PATH = f"/bucket/input/csv/{OBJECT_COUNT // 4}"
+# Workers may read a seekable copy of a larger object, and then never see its change.
+MAX_STREAMED_BYTES = 4 << 20
 
 
 class SplitSequence(JobSequence):
@@ -129,7 +130,10 @@ class PausedSplitSequence(SplitSequence):
 
     def __init__(self, spec: RunSpec, binary: Path, directory: Path) -> None:
         super().__init__(spec, binary, directory)
-        self._original_object = self._storage.objects[CHANGED_OBJECT_PATH]
+        paths = (f"/bucket/input/csv/{index}" for index in range(OBJECT_COUNT // 4, OBJECT_COUNT))
+        self._changed_path = next(
+            path for path in paths if len(self._storage.objects[path][0]) <= MAX_STREAMED_BYTES)
+        self._original_object = self._storage.objects[self._changed_path]
         self._has_object_changed = False
         self._change_lock = threading.Lock()
 
@@ -141,7 +145,7 @@ class PausedSplitSequence(SplitSequence):
         with self._change_lock:
             if find_worker_name(request) and not self._has_object_changed:
                 self._has_object_changed = True
-                self._storage.put_object(CHANGED_OBJECT_PATH, self._original_object[0] * 2)
+                self._storage.put_object(self._changed_path, self._original_object[0] * 2)
         return super()._select_request_fault(request)
 
     def _submit_job(self, name: str) -> Job:
@@ -150,7 +154,7 @@ class PausedSplitSequence(SplitSequence):
             self._wait_until(lambda status: status["phase"] == "paused", "the pause")
             pause_time = time.monotonic()
             self._expect_exit_status(4)
-            self._storage.objects[CHANGED_OBJECT_PATH] = self._original_object
+            self._storage.objects[self._changed_path] = self._original_object
             job.stop_intervals.append((pause_time, time.monotonic()))
             self._resume_job(job, job.start_time)
         return job

@@ -23,6 +23,7 @@ SPARSE_UPDATE_PROBABILITY = 0.1
 # The client reuses a pull's sorted keys for an update of those keys, and sorts any others.
 PULLED_KEYS_PROBABILITY = 0.7
 RELEASE_PROBABILITY = 0.01
+UNQUANTIZED_PUSH_PERIOD = 8
 # A slow unit makes other workers reach the staleness bound, and provokes backup attempts.
 SLOW_UNIT_PROBABILITY = 0.005
 SLOW_UNIT_SECONDS = 0.4
@@ -60,7 +61,7 @@ class RecordingWorker:
         # A later table is pulled after an update, which must stay invisible.
         for table in generator.permutation(list(workload.CHECKED_TABLES)).tolist():
             keys = workload.draw_read_keys(generator, unit.clock)
-            self._pull_rows(unit, table, keys)
+            dimension = self._pull_rows(unit, table, keys)
             if generator.random() >= PULLED_KEYS_PROBABILITY:
                 keys = workload.draw_read_keys(generator, unit.clock)
             rows = Rows(*workload.draw_update(generator, table, keys, is_sparse))
@@ -69,8 +70,11 @@ class RecordingWorker:
                 self._pull_rows(unit, table, keys, workload.PULL_BIT_COUNT)
                 bit_count = int(generator.integers(2, 9))
                 rows.values = workload.draw_window_values(generator, len(rows.keys), bit_count)
+                if unit.attempt_id % UNQUANTIZED_PUSH_PERIOD == 0:
+                    bit_count = 0
             self._recorder.write_rows("update", unit.attempt_id, table, rows)
-            unit.update(table, rows.keys, rows.values, bit_count=bit_count)
+            unit.update(table, rows.keys, workload.expand_rows(rows.values, dimension),
+                        bit_count=bit_count)
         if not is_sparse:
             unit.update(workload.MUON_TABLE, *workload.draw_muon_update(generator))
             keys = workload.draw_read_keys(generator, unit.clock)
@@ -93,9 +97,12 @@ class RecordingWorker:
             self._record_answer(unit.attempt_id, unit.push())
 
     def _pull_rows(self, unit: spotps.Unit, table: str, keys: workload.Array,
-                   bit_count: int = 0) -> None:
-        rows = Rows(keys, unit.pull(table, keys, bit_count=bit_count))
-        self._recorder.write_rows("pull", unit.attempt_id, table, rows, is_quantized=bit_count > 0)
+                   bit_count: int = 0) -> int:
+        """Returns the table's dimension."""
+        values = unit.pull(table, keys, bit_count=bit_count)
+        self._recorder.write_rows("pull", unit.attempt_id, table,
+                                  Rows(keys, workload.reduce_rows(values)), bit_count > 0)
+        return int(values.shape[1])
 
     def _hold_last_unit(self, unit: spotps.Unit) -> None:
         if (unit.partition, unit.clock) == (0, self._worker.job.clock_count - 1):

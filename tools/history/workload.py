@@ -2,6 +2,7 @@
 
 Column 0 of every update of a checked table is 1, and the other columns are random for each attempt.
 So column 0 of a row says how many updates it includes, and the other columns say which.
+A wide row repeats these columns in an irregular order, and is recorded without the repetitions.
 """
 
 from typing import Any
@@ -13,7 +14,7 @@ Array = NDArray[Any]
 
 INTEGER_TABLE = "integers"
 FLOAT_TABLE = "floats"
-# Its optimizer is windowed, and its pushes and some pulls are quantized. Its updates are integers.
+# Its optimizer is windowed, and most pushes and some pulls are quantized. Updates are integers.
 WINDOW_TABLE = "windows"
 # Not checked by value. The digests compare its steps, which run beside the other tables' reads.
 MUON_TABLE = "layers"
@@ -23,19 +24,16 @@ BULK_TABLE = "bulk"
 DITHERED_TABLE = "dithered"
 CHECKED_TABLES = {INTEGER_TABLE: "int64", FLOAT_TABLE: "float32", WINDOW_TABLE: "float32"}
 CHECKED_DIMENSION = 3
+# Two whole quantization groups and a part of a third.
+WIDE_DIMENSION = 150
 BULK_DIMENSION = 16
 DITHERED_DIMENSION = 20
 MUON_DIMENSION = 1000
 MUON_KEY_COUNT = 4
 PULL_BIT_COUNT = 8
-TABLE_OPTIONS = [f"--table={INTEGER_TABLE}:int64:{CHECKED_DIMENSION}:add",
-                 f"--table={FLOAT_TABLE}:float32:{CHECKED_DIMENSION}:add",
-                 f"--table={WINDOW_TABLE}:float32:{CHECKED_DIMENSION}:windowed-add",
-                 f"--table={MUON_TABLE}:float32:{MUON_DIMENSION}:muon:wire=int2",
-                 f"--table={DITHERED_TABLE}:float32:{DITHERED_DIMENSION}:rowwise-adagrad:"
-                 "initial_stddev=0.1:storage=float16:wire=int2",
-                 f"--table={BULK_TABLE}:float32:{BULK_DIMENSION}:adagrad:initial_stddev=0.1",
-                 "--no-in-flight-limit"]
+# The column of a recorded row that each column of a wide row repeats.
+SOURCE_COLUMNS = np.append(np.arange(CHECKED_DIMENSION), np.random.RandomState(0).randint(
+    CHECKED_DIMENSION, size=WIDE_DIMENSION - CHECKED_DIMENSION))
 SHARD_COUNT = 48
 PAUSE_FILE_NAME = "pause"
 SKEWED_KEY_COUNT = 2000
@@ -50,6 +48,29 @@ BULK_KEYS_PER_UNIT = 1500
 # Each of four servers gets 2.6 MiB of a large update, and a shard's checkpoint has several records.
 LARGE_UPDATE_KEY_COUNT = 80_000
 LARGE_UPDATE_KEY_RANGE = 1_000_000
+
+
+def make_table_options(dimension: int = CHECKED_DIMENSION) -> list[str]:
+    """dimension is that of the checked tables: CHECKED_DIMENSION or WIDE_DIMENSION."""
+    return [f"--table={INTEGER_TABLE}:int64:{dimension}:add",
+            f"--table={FLOAT_TABLE}:float32:{dimension}:add",
+            f"--table={WINDOW_TABLE}:float32:{dimension}:windowed-add",
+            f"--table={MUON_TABLE}:float32:{MUON_DIMENSION}:muon:wire=int2",
+            f"--table={DITHERED_TABLE}:float32:{DITHERED_DIMENSION}:rowwise-adagrad:"
+            "initial_stddev=0.1:storage=float16:wire=int2",
+            f"--table={BULK_TABLE}:float32:{BULK_DIMENSION}:adagrad:initial_stddev=0.1",
+            "--no-in-flight-limit"]
+
+
+def expand_rows(rows: Array, dimension: int) -> Array:
+    return rows.take(SOURCE_COLUMNS[:dimension], axis=1)
+
+
+def reduce_rows(rows: Array) -> Array:
+    """Inverts expand_rows. A row whose repetitions differ gets the invalid update count -1."""
+    reduced_rows = rows[:, :CHECKED_DIMENSION].copy()
+    reduced_rows[(expand_rows(reduced_rows, rows.shape[1]) != rows).any(axis=1), 0] = -1
+    return reduced_rows
 
 
 def get_shards(keys: Array) -> Array:

@@ -17,9 +17,9 @@ from spotps.torch.dense_buffers import convert_buffer
 from spotps.torch.dense_layout import (FORMAT_VERSION, DenseLayout, get_header_version,
                                        list_float_parameters)
 from spotps.torch.dense_rows import FIRST_PARAMETER_KEY, Keys, Values
-from spotps.torch.dense_version_1 import load_from_model, load_from_warm_start
-from spotps.torch.dense_version_2 import load_version_2_buffers
 from spotps.torch.matrix_packing import choose_dimension, list_matrices
+from spotps.torch.migration.dense_version_1 import load_from_model, load_from_warm_start
+from spotps.torch.migration.dense_version_2 import load_version_2_buffers
 from spotps.torch.preconditioner import Preconditioner
 from spotps.torch.table_module import QUANTIZED_BIT_COUNT, TableModule
 from spotps.unit import Unit

@@ -11,10 +11,10 @@
 #include "net/certificates.h"
 #include "rpc/timing.h"
 #include "submit/job_errors.h"
-#include "submit/publication/job_output.h"
+#include "submit/output/job_output.h"
+#include "submit/publication/published_job.h"
 #include "submit/resume/job_resume.h"
 #include "submit/resume/model_identity.h"
-#include "submit/run_job.h"
 #include "submit/snapshots/restore.h"
 #include "submit/training/init_model.h"
 

@@ -189,9 +189,9 @@ void ReplicaManager::make_first_map() {
   pb::ShardMapChanged change =
       plan_first_map(get_map(), spec.shard_count(), capacities, get_replica_count());
   if (change.placements().empty()) {
-    pause_reason_ = fmt::format("waiting for servers on {} different machines: {} have a live one",
-                                get_replica_count(),
-                                count_usable_machines(get_map(), capacities, server_count));
+    pause_reason_ = fmt::format(
+        "waiting for servers on {} different machines (see --machine): {} have a live one",
+        get_replica_count(), count_usable_machines(get_map(), capacities, server_count));
     return;
   }
   pause_reason_.clear();

@@ -244,6 +244,11 @@ void WorkerSessions::stop_scheduler() {
   scheduler_.reset();
 }
 
+size_t WorkerSessions::count_trainers() const {
+  return std::ranges::count_if(sessions_,
+                               [](const auto& entry) { return !entry.second.hello.is_loader(); });
+}
+
 size_t WorkerSessions::count_reporting_workers() const {
   return std::ranges::count_if(
       sessions_, [this](const auto& entry) { return has_recent_report(entry.second); });

@@ -58,6 +58,7 @@ class WorkerSessions {
   void stop_scheduler();
 
   size_t get_session_count() const { return sessions_.size(); }
+  size_t count_trainers() const;  // The sessions other than the submitter's loader.
   size_t count_reporting_workers() const;
 
   bool has_session(uint64_t process_nonce) const {

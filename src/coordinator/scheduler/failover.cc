@@ -69,9 +69,17 @@ void Failover::record_grant(UnitRange units) {
 
 void Failover::retry_lost_assignments() {
   if (!rejoin_deadline_ || context_.now < *rejoin_deadline_) return;
+  OpenUnits& open_units = leases_.get_open_units();
+  // The oldest unit's read may have met faults already, so it too gets a second reader early.
+  if (const auto* assignee = open_units.get_assignees().find(first_oldest_index_);
+      assignee != nullptr && inherited_assignments_.find(first_oldest_index_) != nullptr) {
+    const WorkerId worker_id = assignee->value;
+    open_units.move_units(open_units.get_ranges(worker_id).find(first_oldest_index_)->units,
+                          worker_id, worker_id, {.is_retry = true});
+  }
   for (const auto& [end, entry] : std::exchange(inherited_assignments_, {})) {
-    leases_.get_open_units().move_units(entry.units, kNoWorker, kNoWorker,
-                                        {.is_retry = true, .has_interrupted_read = true});
+    open_units.move_units(entry.units, kNoWorker, kNoWorker,
+                          {.is_retry = true, .has_interrupted_read = true});
   }
 }
 

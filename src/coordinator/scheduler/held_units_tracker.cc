@@ -19,8 +19,7 @@ void HeldUnitsTracker::update_held_units(WorkerState& worker, const pb::WorkerRe
     }
   }
   const pb::HeldUnits& input = report.input();
-  assigner_.get_seek_hints().add_hints(input,
-                                       {progress_.get_oldest_index(), progress_.get_end_index()});
+  assigner_.get_seek_hints().add_hints(input, progress_.get_uncommitted_units());
   if (input.sequence() != worker.input_sequence) {
     // The report predates the last update, or that was lost.
     if (!worker.input_sent_at ||
@@ -34,6 +33,7 @@ void HeldUnitsTracker::update_held_units(WorkerState& worker, const pb::WorkerRe
   worker.read_depth = std::min(input.read_depth(), kMaxReadDepth);
   worker.is_waiting_for_memory = input.is_waiting_for_memory();
   worker.reader_inactive_time = convert_milliseconds(input.inactive_ms());
+  worker.link_limited_time = convert_milliseconds(input.link_limited_ms());
   const UnitRange valid_units{0, progress_.get_end_index()};
   worker.unprepared_units = worker.ready_runs = {};
   for (const auto& range : input.unprepared_ranges()) {

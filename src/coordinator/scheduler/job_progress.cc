@@ -33,6 +33,7 @@ protocol::RangeSet list_uncommitted_units(const protocol::JobState& state) {
 
 JobProgress::JobProgress(const protocol::JobState& state)
     : spec_(state.get_spec().scheduling()),
+      has_dense_windows_(state.get_spec().window_unit_count() > 0),
       numbering_(state.get_spec()),
       clock_count_(state.get_spec().clock_count()),
       training_clock_count_(protocol::get_training_clock_count(state.get_spec())),

@@ -55,6 +55,7 @@ class JobProgress {
   protocol::Clock get_training_clock_count() const { return training_clock_count_; }
   uint32_t get_staleness_bound() const { return staleness_bound_; }
   const std::vector<UnitIndex>& get_split_ends() const { return split_ends_; }
+  bool has_dense_windows() const { return has_dense_windows_; }
   base::Duration get_emulated_time() const { return emulated_time_; }
   protocol::Clock get_min_clock() const { return min_clock_; }
   uint64_t get_committed_unit_count() const { return committed_unit_count_; }
@@ -62,6 +63,7 @@ class JobProgress {
 
  private:
   pb::SchedulingSpec spec_;
+  bool has_dense_windows_;
   protocol::UnitNumbering numbering_;
   protocol::Clock clock_count_;
   protocol::Clock training_clock_count_;

@@ -292,11 +292,14 @@ void ReadAssigner::assign_split(WorkerState& worker, UnitRange units) {
   if (is_retried_singly) run_length = 1;
   if (!split_end) units = progress_.get_numbering().get_first_run(units, run_length);
 
+  // An interrupted read would otherwise wait until the worker has trained its older units.
+  const bool needs_memory = first_retry.has_interrupted_read && worker.is_waiting_for_memory;
   has_unlogged_assignments_ |= split_end && !first_retry.is_retry;
   set_assignee(worker, units, run_length);
   reads_.record_assignment();
   const RetryState& retry = leases_.get_open_units().get_ranges(worker.id).find(units.begin)->value;
-  send_assignment(worker, units, run_length, retry.aborted_end);
+  send_assignment(worker, units, run_length,
+                  std::max(retry.aborted_end, units.begin + (needs_memory ? 1 : 0)));
 }
 
 void ReadAssigner::set_assignee(const WorkerState& worker, UnitRange units, int64_t run_length) {

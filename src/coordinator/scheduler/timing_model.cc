@@ -269,9 +269,13 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const ReadStat
   // shuffled split is long, but uses the CPU.
   constexpr int kMaxTimePerCpuTime = 8;
   const bool is_uncertain = read_times_.is_empty();
-  const base::Duration planned_time =
-      is_uncertain ? read.waiting_since + kMaxTimePerCpuTime * read.cpu_time - now
-                   : get_read_time(read.units.size()) - elapsed_time;
+  base::Duration planned_time = is_uncertain
+                                    ? read.waiting_since + kMaxTimePerCpuTime * read.cpu_time - now
+                                    : get_read_time(read.units.size()) - elapsed_time;
+  // Other workers may have a faster link. With one read each at most, they may have none to show
+  // it.
+  if (is_uncertain && worker.reads.size() == 1 && worker.link_limited_time > kZero)
+    planned_time = std::min(planned_time, -std::min(worker.link_limited_time, elapsed_time));
   // A late fetch does not predict a late decoding.
   const base::Duration overrun = std::clamp(-planned_time, kZero, now - read.fetched_at);
   // The spread includes the reads of faulty workers, so it extends the timeout only by half.

@@ -73,6 +73,10 @@ bool WorkerQueues::has_read_capacity(const WorkerState& worker, UnitIndex index)
       std::ranges::count_if(leases_.get_open_units().get_ranges(worker.id),
                             [index](const auto& entry) { return entry.first <= index; });
   if (assignment_count >= kMaxAssignmentsPerRead * worker.read_depth) return false;
+  // A deep model's training hides its later reads, which now would take the store from the load.
+  if (assignment_count > 0 && progress_.is_loading() && !progress_.get_split_ends().empty() &&
+      progress_.has_dense_windows())
+    return false;
   // A new worker gains one split each tick, or the first to join would take those of the others.
   const int64_t start_depth =
       progress_.get_split_ends().empty()

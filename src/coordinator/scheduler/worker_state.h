@@ -118,6 +118,7 @@ struct WorkerState {
   protocol::RangeSet ready_runs;
   bool is_waiting_for_memory = false;
   base::Duration reader_inactive_time{0};
+  base::Duration link_limited_time{0};
   std::vector<ReadState> reads;
   double read_time_ratio = 0;            // Over the fleet's mean; 0 before its first read.
   protocol::UnitIndex backup_index = 0;  // Of the last run that it was to prepare for a backup.

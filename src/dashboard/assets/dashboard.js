@@ -122,7 +122,7 @@ function renderHeader(status) {
   getElement("progress").value = fraction;
   const timeLeft = status.phase !== "running" ? "" :
       status.seconds_left === null ? " · estimating" : ` · ${formatSeconds(status.seconds_left)} left`;
-  getElement("position").textContent = status.min_clock < 0 ? "loading the warm-start model" :
+  getElement("position").textContent = status.min_clock < 0 ? "loading the model" :
       `clock ${formatInteger(status.min_clock)} of ${formatInteger(status.clock_count)}${timeLeft}`;
 }
 

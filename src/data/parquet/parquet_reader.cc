@@ -54,7 +54,8 @@ class ParquetReader final : public FileReader {
       const ParquetColumn& stored = stored_columns[index];
       if (stored.is_list || !stored.unsupported_type.empty()) {
         return make_error(ErrorCode::kInvalidArgument,
-                          "{}: column {} is a {}; expected one value in each row",
+                          "{}: column {} is a {}; expected one value in each row for "
+                          "--keep-columns or --slice-by",
                           file_.get_redacted_location(), quote_text(stored.name),
                           stored.is_list ? "list" : stored.unsupported_type);
       }

@@ -30,7 +30,7 @@ Result<std::unique_ptr<ChunkStream>> ChunkStream::resume(const pb::InputFile& fi
   return stream;
 }
 
-pb::SeekPoint ChunkStream::save_point() const {
+pb::SeekPoint ChunkStream::save_point() {
   pb::SeekPoint point;
   point.set_line_number(line_number_);
   point.set_row_prefix(incomplete_row_);

@@ -39,7 +39,7 @@ class ChunkStream {
                                                      RowDelimiter delimiter);
 
   // Returns the start of the next chunk, without the file's hash and the row counts.
-  pb::SeekPoint save_point() const;
+  pb::SeekPoint save_point();
 
   // Returns a chunk without text at the end of the file.
   Result<TextChunk> read_chunk();

@@ -123,6 +123,7 @@ class CompressedReader final : public FileReader {
     std::vector<DecodedBatch> batches;  // The latest ones.
     SeekHint seek_hint = {};            // The last point that this pass has recorded.
     uint64_t text_size = 0;             // Decoded since that point.
+    std::chrono::steady_clock::duration read_time{0};  // Of that text.
   };
 
   PositionRange clamp_to_copy(PositionRange rows) const {
@@ -231,14 +232,20 @@ class CompressedReader final : public FileReader {
     point.set_bad_row_count(pass_.bad_row_count);
     pass_.seek_hint = encode_seek_point(file_.entry, std::move(point));
     pass_.text_size = 0;
+    pass_.read_time = {};
   }
 
   Status decode_chunk(uint64_t bad_row_budget) {
     if (file_.entry.estimated_row_count() > 0 || pass_.byte_count > kMaxRetainedRowBytes) {
       pass_.batches.clear();
     }
-    if (pass_.text_size >= kSeekPointInterval) record_point();
+    if (pass_.text_size >= kSeekPointInterval ||
+        (pass_.read_time >= kMaxSeekPointReadTime && file_.entry.estimated_row_count() > 0)) {
+      record_point();
+    }
+    const auto start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(const TextChunk chunk, pass_.stream->read_chunk());
+    pass_.read_time += std::chrono::steady_clock::now() - start_time;
     pass_.text_size += chunk.get_text().size();
     pass_.is_finished = chunk.get_text().empty();
     const auto store_batch = [&](const ExampleBatch& batch) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 
 #include "data/file_reader.h"
@@ -14,8 +15,10 @@ inline constexpr uint64_t kMaxCountedFileSize = 4 << 20;
 // twice.
 inline constexpr uint64_t kMaxRetainedRowBytes = 32 << 20;
 
-// A stream records a seek point after this many bytes of text. One of gzip takes about 20 KB.
+// A stream records a seek point after this many bytes of text, or sooner if they take this long to
+// read. One of gzip takes about 20 KB.
 inline constexpr uint64_t kSeekPointInterval = 64 << 20;
+inline constexpr std::chrono::seconds kMaxSeekPointReadTime(1);
 
 // Streams a text file that is compressed or has multiline rows. A range before the previous one
 // restarts the stream, at the seek hint's point if that precedes the range. For as long as the

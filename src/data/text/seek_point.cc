@@ -11,7 +11,7 @@ namespace {
 // A hint has the hash and the size of a serialized SeekPoint, and then its bytes.
 constexpr size_t kHeaderWordCount = 2;
 constexpr size_t kWordSize = sizeof(uint64_t);
-constexpr size_t kMaxPointSize = 128 << 10;
+constexpr size_t kMaxPointSize = 3 << 20;
 
 uint64_t hash_file(const pb::InputFile& file) {
   return base::hash_bytes(

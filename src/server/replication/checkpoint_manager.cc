@@ -8,18 +8,23 @@
 namespace spotps::server {
 namespace {
 
+// The padding of a chunk's record to whole pages, and its headers.
+constexpr uint64_t kMaxChunkOverheadBytes = base::kPageBytes + 64;
+
 // A delta scans all rows, and its load passes over them. This also bounds the number of deltas.
 uint64_t get_fixed_delta_cost(uint64_t row_bytes) { return row_bytes / 32 + 1; }
 
 }  // namespace
 
 CheckpointManager::CheckpointManager(NodeContext& context, ReplicaSet& replicas,
-                                     DiskBudget& disk_budget, const std::string& job_directory,
+                                     DiskBudget& disk_budget, const WriteAheadLog& wal,
+                                     const std::string& job_directory,
                                      std::function<bool(protocol::LogPosition)> verify_position,
                                      std::function<void()> on_finished)
     : context_(context),
       replicas_(replicas),
       disk_budget_(disk_budget),
+      wal_(wal),
       directory_(context.get_file_system(), job_directory,
                  replicas.get_log().get_state().get_spec().job_id()),
       verify_position_(std::move(verify_position)),
@@ -56,12 +61,14 @@ base::Duration CheckpointManager::get_stall_duration() const {
   return duration;
 }
 
-// The first record and each table's last chunk take a page more.
+// The first record and each table's last chunk take a page more. There is at most one further chunk
+// for each row, which is the tighter bound if rows are larger than half of scan_chunk_bytes.
 uint64_t CheckpointManager::estimate_base_bytes(const Replica& replica) const {
   const ShardExecutor::Sizes sizes = replica.get_executor()->get_sizes();
   const uint64_t table_count =
       std::min<uint64_t>(sizes.row_count, replicas_.get_schema()->get_table_count());
-  return add_chunk_padding(sizes.packed_bytes, context_.get_options().scan_chunk_bytes) +
+  return std::min(add_chunk_padding(sizes.packed_bytes, context_.get_options().scan_chunk_bytes),
+                  sizes.packed_bytes + sizes.row_count * kMaxChunkOverheadBytes) +
          (table_count + 2) * base::kPageBytes;
 }
 
@@ -171,22 +178,41 @@ void CheckpointManager::continue_write(Write& write) {
   if (!replicas_.contains_replica(*write.replica))
     return finish_operation(write.replica->get_shard());
   write.progress_time = context_.now();
-  if (!write.next_chunk) return;
+  if (!write.next_chunk || must_yield(write)) return;
   const ShardScan::Chunk chunk = *std::exchange(write.next_chunk, std::nullopt);
   if (chunk.is_last || !chunk.packed_rows.empty()) write_chunk(write, chunk);
   if (!chunk.is_last) read_next_chunk(write);
+}
+
+// A last chunk is not delayed, and so neither is the sync of a small replica. Without a synced
+// partner, the job's commits may be waiting for this checkpoint.
+bool CheckpointManager::must_yield(const Write& write) const {
+  return is_pacing_enabled_ && write.replica->is_awaiting_sync() &&
+         write.replica->has_synced_partner() && !write.next_chunk->is_last &&
+         wal_.get_queued_bytes() > 0 &&
+         !pacer_.can_start_chunk(context_.now(), wal_.get_written_bytes());
+}
+
+void CheckpointManager::continue_paced_writes() {
+  std::vector<protocol::ShardId> shards;
+  for (const auto& [shard, write] : writes_) {
+    if (write.next_chunk) shards.push_back(shard);
+  }
+  for (const protocol::ShardId shard : shards) continue_write(writes_.at(shard));
 }
 
 void CheckpointManager::write_chunk(Write& write, const ShardScan::Chunk& chunk) {
   const protocol::ShardId shard = write.replica->get_shard();
   write.chain.row_bytes += chunk.packed_rows.size();
   write.is_writing = true;
+  pacer_.start_chunk(chunk.packed_rows.size(), wal_.get_written_bytes());
   context_.run_in_background(
       [this, shard, &write, chunk] {
         return directory_.write_chunk(shard, chunk, write.writer, write.keeps_spare);
       },
-      [this, shard, &write, is_last = chunk.is_last] {
+      [this, shard, &write, is_last = chunk.is_last, start_time = context_.now()] {
         write.is_writing = false;
+        pacer_.finish_chunk(start_time, context_.now());
         disk_budget_.record_checkpoint_progress(shard, write.writer.get_offset());
         is_last ? finish_write(write) : continue_write(write);
       });

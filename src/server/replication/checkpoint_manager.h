@@ -7,9 +7,11 @@
 #include <set>
 #include <vector>
 
+#include "server/replication/checkpoint_pacer.h"
 #include "server/replication/replica_set.h"
 #include "server/storage/checkpoint_directory.h"
 #include "server/storage/disk_budget.h"
+#include "server/storage/write_ahead_log.h"
 
 namespace spotps::server {
 
@@ -21,7 +23,7 @@ class CheckpointManager {
   // verify_position returns false if a loaded checkpoint must not be used, and then stops the node.
   // on_finished is called after each operation.
   CheckpointManager(NodeContext& context, ReplicaSet& replicas, DiskBudget& disk_budget,
-                    const std::string& job_directory,
+                    const WriteAheadLog& wal, const std::string& job_directory,
                     std::function<bool(protocol::LogPosition)> verify_position,
                     std::function<void()> on_finished);
 
@@ -47,6 +49,11 @@ class CheckpointManager {
   // overwriting.
   bool try_start_checkpoint(const std::shared_ptr<Replica>& replica, double max_garbage_fraction,
                             bool keeps_spare);
+
+  // While is_enabled, the checkpoints of replicas that await their sync yield to the WAL.
+  void set_pacing(bool is_enabled) { is_pacing_enabled_ = is_enabled; }
+  // Call it after each write of the WAL.
+  void continue_paced_writes();
 
   // Returns the time since the start of the shard's last checkpoint, or since the construction.
   base::Duration get_age(protocol::ShardId shard) const;
@@ -87,6 +94,7 @@ class CheckpointManager {
   void start_write(const std::shared_ptr<Replica>& replica, bool is_delta, bool keeps_spare);
   void read_next_chunk(Write& write);
   void continue_write(Write& write);
+  bool must_yield(const Write& write) const;
   void write_chunk(Write& write, const ShardScan::Chunk& chunk);
   void finish_write(Write& write);
   void finish_operation(protocol::ShardId shard);
@@ -94,12 +102,15 @@ class CheckpointManager {
   NodeContext& context_;
   ReplicaSet& replicas_;
   DiskBudget& disk_budget_;
+  const WriteAheadLog& wal_;
   CheckpointDirectory directory_;
   const std::function<bool(protocol::LogPosition)> verify_position_;
   const std::function<void()> on_finished_;
   const base::TimePoint start_time_ = context_.now();
 
   bool is_open_ = false;
+  bool is_pacing_enabled_ = false;
+  CheckpointPacer pacer_;
   std::set<protocol::ShardId> stored_shards_;
   std::set<protocol::ShardId> unloaded_shards_;
   std::set<protocol::ShardId> busy_shards_;

@@ -18,7 +18,7 @@ ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner 
     : rows_(std::move(rows)),
       compute_runner_(std::move(compute_runner)),
       step_runner_(step_runner ? std::move(step_runner) : TaskRunner(compute_runner_)),
-      sweep_(*rows_, &deferred_operations_),
+      sweep_(*rows_, &deferred_operations_, [this] { run_interrupting_reads(); }),
       sizes_(measure_sizes()) {}
 
 // A queued task may own a cursor, which needs its tables when it is destroyed.
@@ -54,7 +54,7 @@ void ShardExecutor::run_queued_tasks() {
 void ShardExecutor::run_overtaking_read(std::shared_ptr<SweepTask> task, size_t part_index) {
   std::unique_lock lock(mutex_);
   overtaking_reads_.push_back({std::move(task), part_index});
-  if (is_running_) return;
+  if (is_running_) return has_overtaking_reads_.store(true, std::memory_order_relaxed);
   is_run_requested_ = false;
   for (int pass_count = 0; pass_count < kMaxPassCount; ++pass_count) {
     run_pass(overtaking_reads_, lock);
@@ -71,6 +71,8 @@ void ShardExecutor::run_pass(std::vector<Entry>& entries, std::unique_lock<std::
     sweep_.stop_deferring();
   }
   is_running_ = true;
+  // A read of detached tables has to wait for their step.
+  is_interruptible_ = &entries == &queued_entries_ && !windowed_rows_;
   running_entries_.swap(entries);
   lock.unlock();
   run_entries();
@@ -87,12 +89,10 @@ void ShardExecutor::run_entries() {
   auto next = running_entries_.begin();
   while (next != end) {
     const auto first = next;
+    std::optional<AppliedPrefix> end_prefix;
     for (; next != end && next->sweep_task; ++next) {
       const size_t deferred_count = deferred_operations_.size();
-      if (const std::optional<AppliedPrefix> prefix = next->sweep_task->get_end_prefix()) {
-        const std::scoped_lock lock(mutex_);
-        swept_prefix_ = prefix;
-      }
+      if (const auto prefix = next->sweep_task->get_end_prefix()) end_prefix = prefix;
       next->sweep_task->add_to_sweep(next->part_index, sweep_);
       if (deferred_operations_.size() == deferred_count) continue;
       deferred_operations_.push_back([task = std::move(next->sweep_task)](table::ShardRows&) {
@@ -101,6 +101,10 @@ void ShardExecutor::run_entries() {
       });
     }
     sweep_.finish();
+    if (end_prefix) {
+      const std::scoped_lock lock(mutex_);
+      swept_prefix_ = end_prefix;
+    }
     for (const Entry& entry : std::span(first, next)) {
       if (entry.sweep_task) entry.sweep_task->finish_part();
     }
@@ -114,6 +118,19 @@ void ShardExecutor::run_entries() {
     sizes_ = sizes;
   }
   if (!deferred_operations_.empty()) queue_deferred_operations();
+}
+
+// swept_prefix_ excludes the running tasks, so these reads need none of their steps.
+void ShardExecutor::run_interrupting_reads() {
+  if (!is_interruptible_ || !has_overtaking_reads_.load(std::memory_order_relaxed)) return;
+  std::unique_lock lock(mutex_);
+  has_overtaking_reads_ = false;
+  const std::vector<Entry> reads = std::exchange(overtaking_reads_, {});
+  lock.unlock();
+  table::Sweep sweep(*rows_);
+  for (const Entry& read : reads) read.sweep_task->add_to_sweep(read.part_index, sweep);
+  sweep.finish();
+  for (const Entry& read : reads) read.sweep_task->finish_part();
 }
 
 void ShardExecutor::queue_deferred_operations() {

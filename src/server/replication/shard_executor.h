@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -34,8 +35,8 @@ class SweepTask {
 // no thread of its own, and no thread waits for it: a compute thread that finds it idle runs the
 // queued tasks, and one that finds it busy leaves its task to the other. Thread-safe.
 //
-// Only an overtaking read breaks that order: it waits for the running tasks, but not for the queued
-// ones. See journal/overtaking-reads.md.
+// Only an overtaking read breaks that order: it waits for no queued task, and interrupts the
+// running ones between two commits. See journal/overtaking-reads.md.
 //
 // A window's step takes long, so the windowed tables are detached for it, and get a second queue
 // with the step and their later operations. Each table still sees its operations in order, and a
@@ -76,7 +77,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   std::optional<AppliedPrefix> get_swept_prefix() const;
 
   // Runs task, which only reads, before the queued tasks, and runs none of those. If another thread
-  // is running tasks, it returns at once, and that thread runs task next.
+  // is running tasks, it returns at once, and that thread runs task.
   void run_overtaking_read(std::shared_ptr<SweepTask> task, size_t part_index);
 
   Sizes get_sizes() const;
@@ -97,6 +98,8 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   void run_pass(std::vector<Entry>& entries, std::unique_lock<std::mutex>& lock);
   // Leaves in running_entries_ those from the first RowTask that has to wait for a step.
   void run_entries();
+  // Called between two commits.
+  void run_interrupting_reads();
   void queue_deferred_operations();
   void schedule_windowed_operations();
   void run_windowed_operations();
@@ -109,6 +112,9 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   std::vector<table::Sweep::DeferredOperation> deferred_operations_;
   table::Sweep sweep_;
   std::vector<Entry> running_entries_;
+  bool is_interruptible_ = false;
+
+  std::atomic<bool> has_overtaking_reads_ = false;  // A hint, which saves locking the mutex.
 
   mutable std::mutex mutex_;  // Guards the members below. Never held during a task.
   std::vector<Entry> queued_entries_;

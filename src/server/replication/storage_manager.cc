@@ -19,8 +19,9 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
       job_directory_(job_directory),
       on_log_conflict_(std::move(on_log_conflict)),
       on_measured_(std::move(on_measured)),
-      wal_(context, job_directory, replicas.get_log().get_state().get_spec().job_id()),
-      checkpoints_(context, replicas, disk_budget_, job_directory,
+      wal_(context, job_directory, replicas.get_log().get_state().get_spec().job_id(),
+           [this] { checkpoints_.continue_paced_writes(); }),
+      checkpoints_(context, replicas, disk_budget_, wal_, job_directory,
                    std::bind_front(&StorageManager::verify_position, this),
                    [this] { start_operations(); }) {}
 
@@ -334,6 +335,8 @@ void StorageManager::release_wal_segments() {
   select_wal_due_shards(applied_bytes);
   is_overloaded_ =
       applied_bytes > limits_.max_applied_bytes || committed_bytes > limits_.max_committed_bytes;
+  // Beyond cycle_bytes, a slow checkpoint would soon stop the grants.
+  checkpoints_.set_pacing(applied_bytes <= limits_.cycle_bytes && !is_overloaded());
   // The disk budget counts spare files as used space.
   wal_.limit_spare_bytes(
       needs_space() ? 0 : base::subtract_saturating(limits_.max_recycled_bytes, retained_bytes));

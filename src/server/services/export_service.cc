@@ -1,8 +1,10 @@
 #include "server/services/export_service.h"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
+#include "base/step_timer.h"
 #include "protocol/hash_list.h"
 #include "protocol/key_hash.h"
 #include "rpc/timing.h"
@@ -22,13 +24,18 @@ constexpr base::Duration kUploadStallTimeout = 2 * rpc::kReassignmentDeadline;
 // What the background tasks of an upload use, one at a time. It may outlive the service.
 struct UploadWriter {
   std::stop_source stop_source;
+  std::atomic<bool> is_cancelled = false;
+  bool has_ended = false;  // Only for the event loop: the Upload may no longer exist.
   std::shared_ptr<const table::ShardWriter::TableSpecs> tables;
   std::unique_ptr<object_store::Directory> directory;
   std::optional<table::ShardWriter> shard_writer;
   std::string encoded_parts;  // An UploadReply. Parsed, the parts of empty tables would add up.
   Status status;
+  base::Duration write_time{};  // Includes totals.storage_time.
+  table::ShardWriter::Totals totals;
 
   Status write_chunk(const table::ShardCursor::Chunk& chunk) {
+    if (is_cancelled) return {ErrorCode::kAborted, "the upload is cancelled"};
     RETURN_IF_ERROR(shard_writer->finish_tables_before(chunk.table));
     RETURN_IF_ERROR(shard_writer->append_records(chunk.table, chunk.packed_rows.span()));
     if (!chunk.is_last) return {};
@@ -36,8 +43,18 @@ struct UploadWriter {
     pb::UploadReply reply;
     reply.mutable_parts()->Assign(parts.begin(), parts.end());
     encoded_parts = reply.SerializeAsString();
+    totals = shard_writer->get_totals();
     shard_writer.reset();
     return {};
+  }
+
+  void log_times(protocol::ShardId shard, base::Duration duration) const {
+    base::log_step(
+        fmt::format("writing shard {}", shard), duration,
+        fmt::format(" for {} bytes: reading {:.3f} s, encoding {:.3f} s, storage {:.3f} s",
+                    totals.byte_count, base::to_seconds(duration - write_time),
+                    base::to_seconds(write_time - totals.storage_time),
+                    base::to_seconds(totals.storage_time)));
   }
 };
 
@@ -83,12 +100,18 @@ base::Buffer gather_values(const pb::TableSpec& spec, std::span<const uint64_t> 
 }  // namespace
 
 struct ExportService::Upload {
-  ~Upload() { writer->stop_source.request_stop(); }
+  ~Upload() { stop_writer(); }
+
+  void stop_writer() const {
+    writer->has_ended = true;
+    writer->stop_source.request_stop();
+  }
 
   std::shared_ptr<UploadWriter> writer = std::make_shared<UploadWriter>();
   pb::SealedShard shard;
   std::unique_ptr<ShardScan> scan;
   bool is_queued = false;
+  base::TimePoint start_time;  // When it left the queue.
   std::optional<Request> waiting_request;
   base::TimePoint last_request_time;
   pb::UploadReply reply;  // Without its parts.
@@ -134,7 +157,8 @@ Result<std::unique_ptr<ShardScan>> ExportService::open_scan(const pb::SealedShar
 Status ExportService::handle_upload_request(const Request& request) {
   const pb::UploadRequest& header = request.message.upload_request();
   if (header.shard().is_of_snapshot()) snapshot_scans_.renew_snapshot(get_position(header.shard()));
-  if (header.upload_id() == 0) {
+  if (header.is_cancelled()) cancel_upload(header.upload_id());
+  if (header.upload_id() == 0 || header.is_cancelled()) {
     pb::Message reply = protocol::make_reply(request.message);
     reply.mutable_upload_reply();
     protocol::send_message(transport_, request.connection, reply);
@@ -153,6 +177,14 @@ Status ExportService::handle_upload_request(const Request& request) {
   upload.last_request_time = context_.now();
   if (upload.reply.has_ended()) send_progress(upload);
   return {};
+}
+
+// The current or next write fails, and deletes the multipart upload on its background thread.
+void ExportService::cancel_upload(uint64_t upload_id) {
+  const auto entry = uploads_.find(upload_id);
+  if (entry == uploads_.end()) return;
+  entry->second->writer->is_cancelled = true;
+  entry->second->writer->stop_source.request_stop();
 }
 
 Status ExportService::queue_upload(const pb::UploadRequest& request, Upload& upload) {
@@ -218,6 +250,7 @@ void ExportService::run_queued_uploads(uint64_t free_bytes) {
       continue;
     }
     ++running_count;
+    upload->start_time = context_.now();
     read_next_chunk(*upload);
   }
 }
@@ -230,14 +263,18 @@ void ExportService::read_next_chunk(Upload& upload) {
 void ExportService::write_chunk(Upload& upload, const ShardScan::Chunk& chunk) {
   context_.run_in_background(
       [writer = upload.writer, chunk] {
-        writer->status = writer->write_chunk(chunk);
+        writer->status =
+            base::add_call_time(writer->write_time, [&] { return writer->write_chunk(chunk); });
+        if (!writer->status.ok() && writer->is_cancelled) writer->shard_writer->abort_uploads();
         if (!writer->status.ok()) writer->shard_writer.reset();  // Discarding a file may block.
         return Status();
       },
       [this, &upload, writer = upload.writer, is_last = chunk.is_last] {
-        if (writer->stop_source.stop_requested()) return;  // upload has ended.
+        if (writer->has_ended) return;
         progress_time_ = context_.now();
         if (writer->status.ok() && !is_last) return read_next_chunk(upload);
+        if (writer->status.ok())
+          writer->log_times(upload.shard.shard(), context_.now() - upload.start_time);
         end_upload(upload, writer->status);
         schedule_uploads();
       });
@@ -254,7 +291,7 @@ void ExportService::end_upload(Upload& upload, const Status& status) {
 void ExportService::abort_upload(Upload& upload, const Status& status) {
   if (upload.reply.has_ended()) return;
   upload.is_queued = false;
-  upload.writer->stop_source.request_stop();
+  upload.stop_writer();
   end_upload(upload, status);
 }
 

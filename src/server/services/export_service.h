@@ -28,6 +28,7 @@ class ExportService {
 
   Result<const Replica*> find_replica(const pb::SealedShard& shard, bool requires_seal) const;
   Result<std::unique_ptr<ShardScan>> open_scan(const pb::SealedShard& shard);
+  void cancel_upload(uint64_t upload_id);
   Status queue_upload(const pb::UploadRequest& request, Upload& upload);
   // Measures the free memory, and then runs as many queued uploads as it allows.
   void schedule_uploads();

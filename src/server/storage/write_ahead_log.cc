@@ -11,8 +11,10 @@ constexpr uint64_t kMaxGroupBytes = (uint64_t{8} << 20) - (uint64_t{64} << 10);
 
 }  // namespace
 
-WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id)
+WriteAheadLog::WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id,
+                             std::function<void()> on_written)
     : context_(context),
+      on_written_(std::move(on_written)),
       directory_(context.get_file_system(), std::move(path), job_id),
       streams_(context.get_options().wal_stream_count + 1) {}
 
@@ -133,8 +135,10 @@ void WriteAheadLog::finish_write(Stream& stream, Group& group) {
   stream.needs_marker = stream.has_open_segment && !group.entries.empty();
   stream.write_start_time.reset();
   queued_bytes_ -= group.payload_bytes;
+  written_bytes_ += group.payload_bytes;
   start_writes();
   for (AppendCallback& on_finished : group.callbacks) on_finished(segment);
+  on_written_();
 }
 
 }  // namespace spotps::server

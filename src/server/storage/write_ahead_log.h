@@ -17,7 +17,10 @@ class WriteAheadLog {
  public:
   using AppendCallback = absl::AnyInvocable<void(SegmentNumber)>;
 
-  WriteAheadLog(NodeContext& context, std::string path, uint64_t job_id);
+  // on_written is called after each write, once the next has started.
+  WriteAheadLog(
+      NodeContext& context, std::string path, uint64_t job_id,
+      std::function<void()> on_written = [] {});
 
   // Lists the segments of earlier incarnations, and calls on_opened. Entries can be appended before
   // and during the recovery.
@@ -42,6 +45,7 @@ class WriteAheadLog {
   uint64_t count_closed_bytes(const SegmentSet& segments) const;
 
   uint64_t get_queued_bytes() const { return queued_bytes_; }
+  uint64_t get_written_bytes() const { return written_bytes_; }
 
   // Returns the age of the oldest unfinished write, if any.
   base::Duration get_stall_duration() const;
@@ -75,13 +79,15 @@ class WriteAheadLog {
   void finish_write(Stream& stream, Group& group);
 
   NodeContext& context_;
+  const std::function<void()> on_written_;
   std::atomic<uint64_t> segment_bytes_ = context_.get_options().wal_segment_bytes;
   WalDirectory directory_;
   WalReplay replay_{context_, directory_};
   std::deque<QueuedEntry> queue_;
   std::deque<QueuedEntry> long_lived_queue_;
-  uint64_t waiting_bytes_ = 0;   // In queue_.
-  uint64_t queued_bytes_ = 0;    // In either queue or in a write.
+  uint64_t waiting_bytes_ = 0;  // In queue_.
+  uint64_t queued_bytes_ = 0;   // In either queue or in a write.
+  uint64_t written_bytes_ = 0;
   std::vector<Stream> streams_;  // The last is for long_lived_queue_.
   // Set until the directory is open.
   std::optional<base::TimePoint> open_start_time_ = context_.now();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/step_timer.h"
 #include "data/features/label_columns.h"
 #include "models/model.h"
 #include "submit/planning/sampled_rows.h"
@@ -54,6 +55,7 @@ double LabelAgreement::compute_curvature() const {
 Result<std::vector<LabelAgreement>> measure_label_agreements(
     const pb::Workload& workload, uint32_t shard_count,
     absl::FunctionRef<Result<ModelSubset>(const KeySet&)> get_initial_model) {
+  const base::StepTimer timer("the label check");
   constexpr double kMinorityRowCount = 1024;
   const pb::Manifest& manifest = workload.manifest();
   const double minority_share = manifest.label_type() == pb::LABEL_BINARY

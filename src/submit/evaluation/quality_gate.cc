@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "base/step_timer.h"
 #include "models/model.h"
 #include "models/training/normalization.h"
 #include "object_store/byte_source.h"
@@ -15,7 +16,6 @@
 #include "submit/evaluation/validation.h"
 #include "submit/evaluation/validation_copy.h"
 #include "submit/job_errors.h"
-#include "submit/planning/prepare_job.h"
 #include "submit/training/divergence.h"
 
 namespace spotps::submit {
@@ -459,6 +459,7 @@ class QualityGate {
 Result<Evaluation> evaluate_model(const SubmitterOptions& options, const pb::JobReply& job,
                                   const pb::Workload& workload, const pb::JobStatus& status,
                                   ValidationPrefetch& prefetch) {
+  const base::StepTimer timer("the validation and the quality gate");
   // A job that was stopped early has not seen all of its input.
   if (!status.failure_reason().empty())
     return Evaluation{.rejection_reason = status.failure_reason()};

@@ -2,7 +2,7 @@
 
 #include "models/input_sample.h"
 #include "models/model.h"
-#include "submit/resume/job_command.h"
+#include "submit/planning/job_command.h"
 
 namespace spotps::submit {
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/step_timer.h"
 #include "data/features/label_columns.h"
 #include "data/parallel_scan.h"
 #include "models/model.h"
@@ -149,6 +150,7 @@ Result<QualityMetrics> validate_model(const SubmitterOptions& options,
 Result<QualityMetrics> validate_predictions(const SubmitterOptions& options, pb::ModelKind kind,
                                             const RowPredictions& rows,
                                             const ValidationInput& input) {
+  const base::StepTimer timer("scoring the workers' predictions");
   struct Chunk {
     std::vector<data::StoredBatch> batches;  // Without keys and values.
     std::vector<uint16_t> checksums;

@@ -10,18 +10,20 @@
 #include "base/file_system.h"
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "base/step_timer.h"
 #include "data/conversion.h"
 #include "data/features/columns.h"
 #include "data/input_files.h"
+#include "data/input_segments.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/store/stored_model.h"
 #include "object_store/byte_source.h"
 #include "object_store/directory.h"
 #include "protocol/restored_job.h"
+#include "submit/evaluation/validation_manifest.h"
 #include "submit/job_errors.h"
-#include "submit/planning/prepare_job.h"
-#include "submit/resume/job_command.h"
+#include "submit/planning/job_command.h"
 #include "submit/training/init_model.h"
 
 namespace spotps::submit {
@@ -95,6 +97,7 @@ struct WrittenFile {
 // A rows_hash of 0 selects the hash of the file.
 Result<WrittenFile> write_file(const SubmitterOptions& options, const pb::JobSpec& spec,
                                const pb::Manifest& manifest, uint64_t rows_hash = 0) {
+  const base::StepTimer timer("copying --validation");
   base::FileSystem& file_system = base::get_posix_file_system();
   const std::string& directory = options.scratch_directory;
   const std::string path = directory + "/validation.spotps";
@@ -245,13 +248,15 @@ Result<pb::ValidationCopy> write_copy(const SubmitterOptions& options,
 }
 
 Status copy_file(const SubmitterOptions& options, const pb::InputFile& file,
-                 const std::string& directory_location, const std::string& name) {
+                 const std::string& directory_location, const std::string& name,
+                 size_t request_count = 1) {
   constexpr uint64_t kBufferBytes = 4 << 20;
   ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
   ASSIGN_OR_RETURN(
       const auto directory,
       object_store::open_directory(directory_location, {.stop_token = options.stop_token}));
   ASSIGN_OR_RETURN(const auto writer, directory->create_file(name));
+  writer->set_request_count(request_count);
   source->prefetch_ranges({{0, file.byte_count()}});
   std::string buffer;
   for (uint64_t offset = 0; offset < file.byte_count(); offset += buffer.size()) {
@@ -265,11 +270,13 @@ Status copy_file(const SubmitterOptions& options, const pb::InputFile& file,
 
 Status upload_copy(const SubmitterOptions& options, const pb::JobSpec& spec,
                    const pb::ValidationCopy& copy) {
+  constexpr size_t kRequestCount = 4;
+  const base::StepTimer timer("uploading the copy of --validation");
   for (const std::string& name : list_file_names(spec, copy)) {
     const std::string path = options.scratch_directory + "/" + name;
     if (std::error_code error; !std::filesystem::exists(path, error)) continue;  // It is deferred.
     ASSIGN_OR_RETURN(const auto files, data::list_input_files(path));
-    RETURN_IF_ERROR(copy_file(options, files.front(), copy.directory(), name));
+    RETURN_IF_ERROR(copy_file(options, files.front(), copy.directory(), name, kRequestCount));
   }
   return {};
 }
@@ -319,6 +326,24 @@ Status pin_source_files(const SubmitterOptions& options, pb::Workload workload, 
                   base::run_parallel_tasks(manifest.files_size(), base::kIoThreadCount, pin_file)));
   spec.set_workload(workload.SerializeAsString());
   return {};
+}
+
+// Samples this machine's copy if it has one, because the store may be busy with a warm start.
+Result<pb::Manifest> open_shared_copy(const SubmitterOptions& options, const pb::JobSpec& spec) {
+  RETURN_IF_ERROR(complete_validation_copy(options, spec));
+  ASSIGN_OR_RETURN(pb::Manifest manifest, open_validation_copy(options, spec));
+  const pb::ValidationCopy& copy = spec.submission().validation();
+  if (options.output_url.empty() || copy.rows_hash() == 0) return manifest;
+  const std::string location =
+      object_store::join_location(copy.directory(), get_file_name(spec, copy.rows_hash()));
+  ASSIGN_OR_RETURN(const auto files, data::list_input_files(location));
+  pb::InputFile& file = *manifest.mutable_files(0);
+  if (files.size() != 1 || files[0].byte_count() != file.byte_count()) {
+    return make_error(ErrorCode::kDataLoss, "{} is incomplete", location);
+  }
+  file.set_location(files[0].location());
+  file.set_version(files[0].version());
+  return manifest;
 }
 
 }  // namespace
@@ -392,14 +417,21 @@ Result<pb::Manifest> open_validation_copy(const SubmitterOptions& options,
 }
 
 Result<pb::Manifest> open_shared_validation_rows(const SubmitterOptions& options,
-                                                 const pb::JobSpec& spec) {
+                                                 const pb::JobSpec& spec, double chunk_row_count) {
+  std::optional<pb::Manifest> originals;
   if (std::ranges::all_of(options.validation_paths, object_store::is_url)) {
     Result<pb::Manifest> manifest = make_validation_manifest(options, spec);
-    if (manifest.ok() && is_seekable(*manifest)) return manifest;
+    if (manifest.ok() && is_seekable(*manifest)) originals = *std::move(manifest);
   }
-  SubmitterOptions source = options;
-  if (!options.output_url.empty()) source.scratch_directory.clear();
-  return open_validation_copy(source, spec);
+  // Without a page index, the reader of a chunk fetches all earlier rows of its Parquet row group.
+  if (originals && (options.output_url.empty() ||
+                    data::get_mean_segment_length(*originals) <=
+                        data::estimate_position_count(*originals, 2 * chunk_row_count))) {
+    return *originals;
+  }
+  Result<pb::Manifest> copy = open_shared_copy(options, spec);
+  if (copy.ok() || !originals) return copy;
+  return *originals;
 }
 
 Result<std::optional<pb::Manifest>> open_init_model_copy(const SubmitterOptions& options,

@@ -29,9 +29,10 @@ Status complete_validation_copy(const SubmitterOptions& options, const pb::JobSp
 Result<pb::Manifest> open_validation_copy(const SubmitterOptions& options, const pb::JobSpec& spec);
 
 // Returns the files that other machines can probably read: --validation itself if it is remote and
-// seekable, and else the copy. The former may have changed since the copy was made.
+// seekable, and else the copy, which it completes. A copy in a bucket is also preferred to row
+// groups much longer than chunk_row_count. --validation may have changed since the copy was made.
 Result<pb::Manifest> open_shared_validation_rows(const SubmitterOptions& options,
-                                                 const pb::JobSpec& spec);
+                                                 const pb::JobSpec& spec, double chunk_row_count);
 
 // Returns the same rows with the features of the model at model_location, if the job drops some.
 Result<std::optional<pb::Manifest>> open_init_model_copy(const SubmitterOptions& options,

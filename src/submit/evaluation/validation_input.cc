@@ -173,7 +173,7 @@ Result<pb::Manifest> make_worker_manifest(const SubmitterOptions& options,
   constexpr uint64_t kMaxRowCount = uint64_t{1} << 30;
   const Status not_found(ErrorCode::kNotFound, "the workers are not needed");
   if (options.owns_cluster || !has_validating_workers(spec)) return not_found;
-  Result<pb::Manifest> manifest = open_shared_validation_rows(options, spec);
+  Result<pb::Manifest> manifest = open_shared_validation_rows(options, spec, kChunkPredictionCount);
   return manifest.ok() && manifest->estimated_row_count() >= kMinRowCount &&
                  manifest->estimated_row_count() <= kMaxRowCount
              ? manifest

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
 #include "base/random.h"
+#include "base/step_timer.h"
 #include "data/example_reader.h"
 #include "data/features/label_columns.h"
 #include "data/stored_batch.h"
@@ -22,8 +23,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Each chunk connects to all servers and fetches the dense layers and the frequent rows again.
-constexpr uint64_t kChunkPredictionCount = 1 << 16;
 constexpr base::Duration kSubmitterPollInterval = 50ms;
 constexpr base::Duration kWorkerPollInterval = 100ms;
 
@@ -39,31 +38,55 @@ Result<std::vector<data::StoredBatch>> read_chunk(const pb::ChunkReply& assignme
     return static_cast<uint64_t>(__uint128_t{manifest.position_count()} * index / chunk_count);
   };
   std::vector<data::StoredBatch> batches;
-  RETURN_IF_ERROR(data::make_example_reader(manifest, reader_options)
-                      ->read_range(get_position(assignment.chunk_index()),
-                                   get_position(assignment.chunk_index() + 1),
-                                   [&](const data::ExampleBatch& batch) {
-                                     batches.emplace_back(batch);
-                                     return Status();
-                                   }));
+  const data::PositionRange range = {get_position(assignment.chunk_index()),
+                                     get_position(assignment.chunk_index() + 1)};
+  const auto reader = data::make_example_reader(manifest, reader_options);
+  reader->prefetch_ranges({&range, 1});  // Otherwise it fetches whole row groups.
+  RETURN_IF_ERROR(reader->read_range(range.begin, range.end, [&](const data::ExampleBatch& batch) {
+    batches.emplace_back(batch);
+    return Status();
+  }));
   return batches;
 }
 
-Status predict_chunk(const SubmitterOptions& options, const pb::JobReply& job, ModelVersion version,
+Status wait_for_initial_rows(const SubmitterOptions& options, client::OperatorClient& client,
+                             uint64_t job_id) {
+  pb::Message message;
+  message.set_job_id(job_id);
+  message.mutable_chunk_request()->set_reads_initial_rows(true);
+  message.mutable_chunk_request()->set_is_waiting(true);
+  while (true) {
+    ASSIGN_OR_RETURN(
+        const pb::Message reply,
+        client.call_coordinator(message, pb::Message::kChunkReply, options.outage_timeout));
+    if (!reply.chunk_reply().are_rows_pending()) return {};
+    RETURN_IF_ERROR(client.sleep_for(kWorkerPollInterval));
+  }
+}
+
+Status predict_chunk(const SubmitterOptions& options, client::OperatorClient& client,
+                     const pb::JobSpec& spec, ModelVersion version,
                      const pb::ChunkReply& assignment, int thread_count,
                      pb::PredictedChunk& chunk) {
+  std::optional<base::StepTimer> timer(std::in_place, "reading a validation chunk");
   pb::ModelSettings settings;
   if (!settings.ParseFromString(assignment.task().model_settings())) {
     return {ErrorCode::kDataLoss, "the model_settings of the validation task are malformed"};
   }
   ASSIGN_OR_RETURN(const std::vector<data::StoredBatch> batches,
                    read_chunk(assignment, models::get_model(settings.kind()).get_reader_options()));
-  KeyCollector collector(job.spec().shard_count());
+  KeyCollector collector(spec.shard_count());
   RETURN_IF_ERROR(base::run_parallel_tasks(batches.size(), thread_count, [&](uint64_t index) {
     collector.add_keys(batches[index].get_batch().keys);
     return Status();
   }));
   const KeySet keys = std::move(collector).build_set();
+  timer.reset();
+  if (assignment.are_rows_pending())
+    RETURN_IF_ERROR(wait_for_initial_rows(options, client, spec.job_id()));
+  timer.emplace("predicting a validation chunk");
+  // Its log index is after the last load unit.
+  ASSIGN_OR_RETURN(const pb::JobReply job, client.fetch_job(spec.job_id(), options.outage_timeout));
   ASSIGN_OR_RETURN(const ModelSubset model,
                    fetch_model_subset(options, job, version, settings, keys));
   const auto predict_batch = [&](uint64_t index, int) -> Result<base::Completion> {
@@ -85,12 +108,12 @@ Status predict_chunk(const SubmitterOptions& options, const pb::JobReply& job, M
   return base::run_ordered_tasks(batches.size(), thread_count, predict_batch);
 }
 
-Status run_chunk_loop(const SubmitterOptions& options, uint64_t job_id, ModelVersion version,
-                      int thread_count) {
+Status run_chunk_loop(const SubmitterOptions& options, const pb::JobSpec& spec,
+                      ModelVersion version, int thread_count) {
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options.cluster, options.stop_token));
   pb::Message message;
-  message.set_job_id(job_id);
+  message.set_job_id(spec.job_id());
   pb::ChunkRequest& request = *message.mutable_chunk_request();
   request.set_reads_initial_rows(version == ModelVersion::kInitial);
   for (Status status;;) {
@@ -106,9 +129,7 @@ Status run_chunk_loop(const SubmitterOptions& options, uint64_t job_id, ModelVer
       continue;
     }
     pb::PredictedChunk& chunk = *request.mutable_chunk();
-    const Result<pb::JobReply> job = client->fetch_job(job_id, options.outage_timeout);
-    status = job.ok() ? predict_chunk(options, *job, version, assignment, thread_count, chunk)
-                      : job.status();
+    status = predict_chunk(options, *client, spec, version, assignment, thread_count, chunk);
     if (!status.ok()) {
       chunk.Clear();
       chunk.set_failure_reason(protocol::sanitize_failure_reason(status.message()));
@@ -192,10 +213,10 @@ Result<RowPredictions> collect_predictions(const SubmitterOptions& options, cons
   }
 }
 
-void predict_validation_chunks(SubmitterOptions options, uint64_t job_id, ModelVersion version,
-                               int thread_count) {
+void predict_validation_chunks(SubmitterOptions options, const pb::JobSpec& spec,
+                               ModelVersion version, int thread_count) {
   options.outage_timeout = rpc::kReassignmentDeadline;
-  const Status status = run_chunk_loop(options, job_id, version, thread_count);
+  const Status status = run_chunk_loop(options, spec, version, thread_count);
   if (status.ok() || status.code() == ErrorCode::kAborted) return;
   spdlog::info("this worker does not predict validation rows: {}", status.message());
 }

@@ -10,6 +10,9 @@
 // its network reach the submitter. See protocol/validation.proto.
 namespace spotps::submit {
 
+// Each chunk connects to all servers and fetches the dense layers and the frequent rows again.
+inline constexpr uint64_t kChunkPredictionCount = 1 << 16;
+
 // Each row, even a malformed one, has a prediction for each label and one checksum.
 struct RowPredictions {
   std::vector<float> predictions;
@@ -29,7 +32,7 @@ Result<RowPredictions> collect_predictions(const SubmitterOptions& options, cons
 
 // The worker's side. Returns once the coordinator has no more chunks for that version, or after an
 // error. Uses only the cluster and the stop token of options.
-void predict_validation_chunks(SubmitterOptions options, uint64_t job_id, ModelVersion version,
-                               int thread_count);
+void predict_validation_chunks(SubmitterOptions options, const pb::JobSpec& spec,
+                               ModelVersion version, int thread_count);
 
 }  // namespace spotps::submit

@@ -7,9 +7,10 @@
 #include <iterator>
 
 #include "base/hash.h"
+#include "base/step_timer.h"
 #include "protocol/restored_job.h"
-#include "submit/publication/job_output.h"
-#include "submit/snapshots/snapshot_store.h"
+#include "submit/output/job_output.h"
+#include "submit/output/snapshot_store.h"
 
 namespace spotps::submit {
 namespace {
@@ -96,6 +97,7 @@ Status HistoryChecker::check_units(bool must_be_complete) const {
 Result<std::string> fetch_commit_history(const SubmitterOptions& options,
                                          client::OperatorClient& client, const pb::JobSpec& spec,
                                          uint64_t unit_count, bool must_be_complete) {
+  const base::StepTimer timer("checking the commit history");
   HistoryChecker checker(spec);
   protocol::visit_restored_units(spec, 0, [&](protocol::UnitId unit) { checker.add_unit(unit); });
   ASSIGN_OR_RETURN(std::string text, read_restored_history(options, spec));

@@ -1,5 +1,6 @@
 #include "submit/export/model_metadata.h"
 
+#include "migration/legacy_update_rule.h"
 #include "models/custom/custom_manifest.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
@@ -22,7 +23,8 @@ pb::ModelMetadata make_model_metadata(const pb::JobReply& job, const pb::Workloa
     (*metadata.mutable_job_settings())[kUncappedScaleRatioSetting] = fmt::to_string(ratio);
   }
   // The conversion of the job has replaced them, so a warm start must not inherit them.
-  if (!spec.legacy_tables().empty()) remove_legacy_rate_settings(*metadata.mutable_job_settings());
+  if (!spec.legacy_tables().empty())
+    migration::remove_legacy_rate_settings(*metadata.mutable_job_settings());
   models::store_detected_label_type(workload, metadata);
   metadata.set_shard_count(job.shard_map().shards_size());
   metadata.mutable_tables()->Assign(tables.begin(), tables.end());

@@ -17,11 +17,13 @@
 #include "models/store/stored_model.h"
 #include "object_store/local_directory.h"
 #include "object_store/s3_requests.h"
+#include "protocol/shard_map.h"
 #include "rpc/timing.h"
 #include "submit/background_task.h"
+#include "submit/export/server_upload.h"
 #include "submit/export/shard_holders.h"
 #include "submit/job_errors.h"
-#include "submit/training/init_model.h"
+#include "submit/planning/job_command.h"
 #include "table/part_format.h"
 #include "table/record_codec.h"
 #include "table/shard_writer.h"
@@ -69,11 +71,14 @@ class ShardExporter {
 
   Result<ShardParts> export_shard(ShardHolder& holder) {
     if (may_upload(holder.address)) {
-      ASSIGN_OR_RETURN(const pb::UploadReply reply, request_upload(holder));
+      ASSIGN_OR_RETURN(const pb::UploadReply reply, run_upload(holder));
       Result<ShardParts> parts = accept_upload(reply, holder.shard);
       if (parts.ok()) return parts;
-      if (!reply.is_abandoned()) disable_uploads(holder.address, parts.status().message());
+      const std::string reason = parts.status().message();
+      const bool tries_other_holder = !is_snapshot_ && find_other_uploader(holder) != nullptr;
+      if (!reply.is_abandoned()) disable_uploads(holder.address, reason, tries_other_holder);
       if (is_snapshot_) return name_option("server " + holder.address, parts.status());
+      if (tries_other_holder) return holder.report_failure(reason);
     }
     acquire_copy_slot();
     const absl::Cleanup release_slot = [this] { release_copy_slot(); };
@@ -113,10 +118,26 @@ class ShardExporter {
     return !servers_without_storage_.contains(address);
   }
 
-  void disable_uploads(const std::string& address, const std::string& reason) {
+  // Only a finished upload shows that another server would not fail too, after the same delay.
+  const pb::ShardMap::Server* find_other_uploader(const ShardHolder& holder) {
+    const pb::ShardMap& map = job_.shard_map();
+    for (const protocol::ServerId server_id : protocol::list_holders(map.shards(holder.shard))) {
+      const std::string& address = map.servers(server_id).address();
+      if (address != holder.address && upload_times_.has_finished_upload(address) &&
+          may_upload(address)) {
+        return &map.servers(server_id);
+      }
+    }
+    return nullptr;
+  }
+
+  void disable_uploads(const std::string& address, const std::string& reason,
+                       bool tries_other_holder) {
     const std::lock_guard lock(mutex_);
     if (!servers_without_storage_.insert(address).second) return;
-    if (is_remote()) {
+    if (tries_other_holder) {
+      spdlog::warn("other servers write the shards of server {}: {}", address, reason);
+    } else if (is_remote()) {
       spdlog::warn("the shards of server {} pass through this machine: {}", address, reason);
     } else if (servers_without_storage_.size() == 1) {
       spdlog::info("shards pass through this machine if their server cannot write --output");
@@ -135,18 +156,47 @@ class ShardExporter {
     copy_finished_.notify_one();
   }
 
-  Result<pb::UploadReply> request_upload(ShardHolder& holder) const {
+  pb::Message make_upload_request(const ShardHolder& holder) const {
     pb::Message request;
     pb::UploadRequest& upload = *request.mutable_upload_request();
     *upload.mutable_shard() = holder.describe_shard();
     upload.set_upload_id(base::generate_system_random());
     upload.set_directory_url(resolve_links(upload_location_));
     if (is_remote()) upload.set_resolved_url(object_store::resolve_s3_url(upload_location_));
+    return request;
+  }
+
+  // Returns the holder's last reply, or that of a backup that has succeeded earlier.
+  Result<pb::UploadReply> run_upload(ShardHolder& holder) {
+    const base::TimePoint start_time = std::chrono::steady_clock::now();
+    ServerUpload upload(holder, make_upload_request(holder));
+    upload_times_.start_upload(holder.address);
+    std::optional<base::Duration> success_duration;
+    const absl::Cleanup record_end = [&] {
+      upload_times_.end_upload(holder.address, success_duration);
+    };
+    std::optional<ShardHolder> backup_holder;
+    std::optional<ServerUpload> backup;
     while (true) {
-      ASSIGN_OR_RETURN(const client::ServerReply reply,
-                       holder.call_server(request, pb::Message::kUploadReply));
+      ASSIGN_OR_RETURN(pb::UploadReply reply, upload.poll_server());
       base::record_file_progress();  // The server ends an upload whose writes have stalled.
-      if (reply.message.upload_reply().has_ended()) return reply.message.upload_reply();
+      const base::Duration duration = std::chrono::steady_clock::now() - start_time;
+      if (reply.parts_size() > 0) success_duration = duration;
+      if (reply.has_ended()) return reply;
+      // A local output has one disk, and a snapshot has one scan of each shard.
+      if (!backup_holder && is_remote() && !is_snapshot_) {
+        const pb::ShardMap::Server* const server = find_other_uploader(holder);
+        if (server == nullptr || !upload_times_.needs_backup(duration, server->address())) continue;
+        spdlog::info("server {} also writes shard {}, which has taken server {} {:.1f} s",
+                     server->address(), holder.shard, holder.address, base::to_seconds(duration));
+        backup_holder.emplace(ShardHolder{holder.client, job_, holder.shard, server->name(),
+                                          server->address(), holder.timeout});
+        backup.emplace(*backup_holder, make_upload_request(*backup_holder));
+      }
+      if (!backup) continue;
+      Result<pb::UploadReply> backup_reply = backup->poll_server();
+      if (backup_reply.ok() && backup_reply->parts_size() > 0) return backup_reply;
+      if (!backup_reply.ok() || backup_reply->has_ended()) backup.reset();
     }
   }
 
@@ -234,6 +284,7 @@ class ShardExporter {
   object_store::Directory& directory_;
   const std::string upload_location_;
   base::FileSystem& files_ = base::get_posix_file_system();
+  UploadTimes upload_times_{job_.shard_map().shards().size()};
 
   std::mutex mutex_;
   std::set<std::string>& servers_without_storage_;

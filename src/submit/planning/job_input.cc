@@ -6,7 +6,6 @@
 #include "submit/job_errors.h"
 #include "submit/planning/job_settings.h"
 #include "submit/planning/model_settings.h"
-#include "submit/planning/prepare_job.h"
 
 namespace spotps::submit {
 

@@ -1,6 +1,9 @@
 #include "submit/planning/job_settings.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include <set>
 
 #include "base/hash.h"
 #include "data/input_files.h"
@@ -9,6 +12,7 @@
 #include "protocol/identifiers.h"
 #include "protocol/table_spec.h"
 #include "protocol/window_state.h"
+#include "submit/job_errors.h"
 
 namespace spotps::submit {
 namespace {
@@ -109,6 +113,11 @@ Status check_model_inputs(const JobOptions& options, pb::ModelKind kind) {
                              *options.optimizer));
 }
 
+std::string describe_setting(const pb::JobSpec& spec, const std::string& name) {
+  const auto entry = spec.settings().find(name);
+  return entry == spec.settings().end() ? "unset" : fmt::format("\"{}\"", entry->second);
+}
+
 }  // namespace
 
 std::string describe_input(const pb::Manifest& manifest) {
@@ -187,6 +196,24 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
     settings["format"] = describe_schema(schema);
   }
   return settings;
+}
+
+Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& requested_spec) {
+  std::set<std::string> names;
+  for (const pb::JobSpec* spec : {&running_spec, &requested_spec}) {
+    for (const auto& [name, value] : spec->settings()) names.insert(name);
+  }
+  std::vector<std::string> differences;
+  for (const std::string& name : names) {
+    const std::string running_value = describe_setting(running_spec, name);
+    const std::string requested_value = describe_setting(requested_spec, name);
+    if (running_value == requested_value) continue;
+    differences.push_back(
+        fmt::format("{} was {} and is now {}", name, running_value, requested_value));
+  }
+  if (differences.empty()) return {};
+  return make_error(kOtherJobUnfinished, "an unfinished job has different settings: {}",
+                    fmt::join(differences, "; "));
 }
 
 }  // namespace spotps::submit

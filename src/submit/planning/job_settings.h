@@ -18,4 +18,8 @@ std::string describe_input(const pb::Manifest& manifest);
 std::map<std::string, std::string> describe_job_settings(const JobOptions& options,
                                                          const pb::Workload& workload);
 
+// Returns kOtherJobUnfinished, naming each setting that differs, unless requested_spec may resume
+// the job of running_spec. Both come from prepare_job.
+Status check_same_settings(const pb::JobSpec& running_spec, const pb::JobSpec& requested_spec);
+
 }  // namespace spotps::submit

@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "migration/legacy_update_rule.h"
 #include "models/model.h"
 
 namespace spotps::submit {
@@ -44,16 +45,11 @@ bool parse_setting(const std::string& text, std::string& value) {
 
 }  // namespace
 
-void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings) {
-  for (const char* name : {"learning-rate", "factor-learning-rate", "damping"})
-    settings.erase(name);
-}
-
 Status inherit_model_settings(const pb::ModelMetadata& model, JobOptions& options) {
   auto settings = model.job_settings();
   if (!models::get_model(model.model_settings().kind()).has_network() &&
       (model.tables().empty() || !model.tables(0).spec().blends_updates())) {
-    remove_legacy_rate_settings(settings);
+    migration::remove_legacy_rate_settings(settings);
   }
   if (!model.tables().empty()) {
     options.initial_model = {model.tables(0).spec(), model.example_count(), model.shard_count()};

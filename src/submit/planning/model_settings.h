@@ -10,9 +10,6 @@ namespace spotps::submit {
 // before 0.4.0 capped no weights.
 inline constexpr const char* kUncappedScaleRatioSetting = "uncapped-scale-ratio";
 
-// Removes the options that had another meaning under the update rule of release 0.1.0.
-void remove_legacy_rate_settings(google::protobuf::Map<std::string, std::string>& settings);
-
 // Sets each model option that options leaves unset to the value that the model was trained with.
 // The options of one job, such as --epochs and --order, are not inherited, and neither are the
 // legacy rates of a model without a table that blends updates. Also sets options.initial_model.

@@ -62,6 +62,7 @@ struct JobOptions {
   // dcn.
   models::dcn::ShapeOptions shape;
   std::optional<float> dense_learning_rate;
+  bool accepts_uneven_weights = false;  // --publish-inconclusive.
 
   // integer without input.
   std::optional<uint64_t> key_count;

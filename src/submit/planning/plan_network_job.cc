@@ -28,6 +28,21 @@ Result<pb::DcnSettings> read_initial_network(const JobOptions& options) {
   return metadata.model_settings().dcn();
 }
 
+// The dense layers overfit a few rows that have most of the weight. Limiting those weights would
+// bias the model if they depend on the label. See journal/bugs/dcn-with-heavy-row-weights.md.
+Status check_effective_row_count(uint64_t row_count, double variance_ratio) {
+  constexpr double kMaxVarianceRatio = 32;
+  constexpr double kSufficientRowCount = 1e5;
+  if (variance_ratio <= kMaxVarianceRatio || row_count / variance_ratio >= kSufficientRowCount)
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the row weights of --data are so uneven that about {} rows have an effective "
+                    "row count of {:.0f}, and dcn would overfit the heaviest; limit the weights in "
+                    "the input, or use --model lr; to train anyway, as on the counts of an "
+                    "aggregated log, pass --publish-inconclusive",
+                    row_count, row_count / variance_ratio);
+}
+
 // A sample is too small to train a network on. So the job takes the scales, the limits and the
 // order of logistic regression on the same input, whose plan also checks --validation.
 Result<pb::Workload> plan_linear_job(JobOptions options, const std::string& scratch_directory,
@@ -37,7 +52,12 @@ Result<pb::Workload> plan_linear_job(JobOptions options, const std::string& scra
   // Further epochs would only make its search longer.
   if (options.epoch_count > 2U) options.epoch_count = 2;
   workload.mutable_model()->set_kind(pb::MODEL_LR);
-  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec));
+  float variance_ratio = 0;
+  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec, &variance_ratio));
+  if (!options.accepts_uneven_weights) {
+    RETURN_IF_ERROR(
+        check_effective_row_count(workload.manifest().estimated_row_count(), variance_ratio));
+  }
   return workload;
 }
 

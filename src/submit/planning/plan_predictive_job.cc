@@ -159,7 +159,8 @@ void plan_accumulator_scale(const InitialModel& model, const pb::Workload& workl
 }  // namespace
 
 Status plan_predictive_job(const JobOptions& options, const std::string& scratch_directory,
-                           pb::Workload& workload, pb::JobSpec& spec) {
+                           pb::Workload& workload, pb::JobSpec& spec,
+                           float* weight_variance_ratio) {
   SampleOptions sample_options = {
       .feature_count = choose_sample_feature_count(workload),
       .has_intercept = true,
@@ -181,6 +182,9 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   const pb::WeightLimits weight_limits = limit_input_weights(options, workload, sample);
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
   *workload.mutable_training()->mutable_weight_limits() = weight_limits;
+  if (weight_variance_ratio != nullptr) {
+    *weight_variance_ratio = measure_weight_variance_ratio(sample, weight_limits);
+  }
   std::vector<float> weights = limit_weight_shares(sample);
   if (options.optimizer == "sgd") {
     // No accumulator shortens the step of a heavy row, so the scale and the search must count it.

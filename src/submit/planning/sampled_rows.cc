@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/heap_prefault.h"
+#include "base/step_timer.h"
 #include "data/input_segments.h"
 #include "data/label_grouping.h"
 #include "models/input_sample.h"
@@ -191,6 +192,7 @@ std::vector<float> cap_weights(std::span<const float> labels, std::span<const fl
 }
 
 Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOptions& options) {
+  const base::StepTimer timer("sampling rows");
   const double row_count = options.feature_count / std::max(manifest.mean_feature_count(), 2.0);
   double user_fraction = 1;
   if (options.keeps_whole_users) {
@@ -295,6 +297,30 @@ pb::WeightLimits plan_weight_limits(const SampledRows& sample, uint64_t row_coun
   limits.set_low_label_limit(std::min<double>(ratio * limits.low_label_limit(), FLT_MAX));
   limits.set_high_label_limit(std::min<double>(ratio * limits.high_label_limit(), FLT_MAX));
   return limits;
+}
+
+float measure_weight_variance_ratio(const SampledRows& sample, const pb::WeightLimits& limits) {
+  struct WeightSums {
+    double row_count = 0;
+    double sum = 0;
+    double square_sum = 0;
+  };
+  const models::UnitExamples& examples = sample.examples;
+  std::array<WeightSums, 2> label_sums;
+  for (size_t row = 0; row < std::min(sample.input_row_count, examples.weights.size()); ++row) {
+    const float label = examples.labels[row];
+    const double weight = examples.weights[row];
+    if (weight == 0 || weight >= models::limit_row_weight(limits, label, HUGE_VALF)) continue;
+    WeightSums& sums = label_sums[label > limits.label_threshold()];
+    ++sums.row_count;
+    sums.sum += weight;
+    sums.square_sum += weight * weight;
+  }
+  double ratio = 0;
+  for (const auto& [row_count, sum, square_sum] : label_sums) {
+    if (row_count > 0) ratio = std::max(ratio, row_count * square_sum / (sum * sum));
+  }
+  return static_cast<float>(ratio);
 }
 
 std::vector<float> limit_weight_shares(const SampledRows& sample) {

@@ -53,6 +53,11 @@ std::vector<float> cap_weights(std::span<const float> labels, std::span<const fl
 pb::WeightLimits plan_weight_limits(const SampledRows& sample, uint64_t row_count,
                                     bool has_accumulators);
 
+// Returns the factor by which the row weights raise the variance of a mean over one label's rows,
+// for the label with the higher one; 0 without weights. Rows at their limit are outliers, whose
+// share of the job is bounded, and do not count.
+float measure_weight_variance_ratio(const SampledRows& sample, const pb::WeightLimits& limits);
+
 // Returns the sample's row weights, lowered so that no few rows decide its mean label or the
 // search.
 std::vector<float> limit_weight_shares(const SampledRows& sample);

@@ -8,6 +8,7 @@
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "base/step_timer.h"
 #include "models/model.h"
 #include "models/training/local_pass.h"
 #include "submit/planning/rare_keys.h"
@@ -502,6 +503,7 @@ Hyperparameters search_rates(const JobOptions& options, const pb::Workload& work
 // better, as after a change of the labels' scale.
 Hyperparameters search_hyperparameters(const JobOptions& options, const pb::Workload& workload,
                                        const SampledRows& sample) {
+  const base::StepTimer timer("the hyperparameter search");
   const pb::TableSpec* const table = find_continued_rates(options, workload);
   if (table == nullptr) return search_rates(options, workload, sample);
   const Hyperparameters cold_defaults = make_defaults(options, workload, sample);

@@ -6,23 +6,24 @@
 #include <cstdio>
 
 #include "base/file_system.h"
+#include "base/step_timer.h"
 #include "models/workload_packing.h"
 #include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/quality_gate.h"
 #include "submit/evaluation/validation_copy.h"
+#include "submit/evaluation/validation_manifest.h"
 #include "submit/export/commit_history.h"
 #include "submit/export/model_metadata.h"
 #include "submit/export/shard_export.h"
 #include "submit/export/shard_holders.h"
 #include "submit/job_errors.h"
-#include "submit/planning/input_copies.h"
-#include "submit/planning/prepare_job.h"
-#include "submit/publication/job_output.h"
-#include "submit/publication/mount_watchdog.h"
+#include "submit/output/job_output.h"
+#include "submit/output/mount_watchdog.h"
+#include "submit/output/snapshot_store.h"
+#include "submit/planning/job_command.h"
+#include "submit/preparation/input_copies.h"
 #include "submit/resume/input_check.h"
-#include "submit/resume/job_command.h"
 #include "submit/resume/model_identity.h"
-#include "submit/snapshots/snapshot_store.h"
 #include "table/shard_writer.h"
 
 namespace spotps::submit {
@@ -99,6 +100,7 @@ class ResultWriter {
   }
 
   Result<pb::ModelMetadata> write_parts(const pb::JobStatus& status) {
+    const base::StepTimer timer("exporting the shards");
     RETURN_IF_ERROR(output_.begin_export());
     const auto tables = export_shards(options_, job_, output_.get_part_directory());
     if (tables.status().code() == table::kValueNotFinite) return fail_job(tables.status());
@@ -110,6 +112,7 @@ class ResultWriter {
   }
 
   Status write_report(const protocol::Json& report, const std::string& history) {
+    const base::StepTimer timer("writing the report");
     RETURN_IF_ERROR(
         output_.write_reports({job_.spec().job_id(), history, protocol::format_json(report)}));
     std::fputs(format_report_summary(report).c_str(), stderr);
@@ -117,6 +120,7 @@ class ResultWriter {
   }
 
   Status publish_model(const pb::ModelMetadata& metadata) {
+    const base::StepTimer timer("publishing");
     // A cancel that precedes this record in the log leaves no model.
     ASSIGN_OR_RETURN(
         const pb::JobReply job,
@@ -161,6 +165,7 @@ Status check_owns_job(const SubmitterOptions& options, const pb::JobSpec& spec) 
 
 Status finish_job(const SubmitterOptions& options, client::OperatorClient& client, uint64_t job_id,
                   const std::string& failure_reason) {
+  const base::StepTimer timer("ending the job");
   const base::Duration timeout = std::max(kFinishTimeout, options.outage_timeout);
   ASSIGN_OR_RETURN(const pb::JobReply job, client.fetch_job(job_id, timeout));
   RETURN_IF_ERROR(check_owns_job(options, job.spec()));

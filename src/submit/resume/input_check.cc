@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "base/step_timer.h"
 #include "data/file_header.h"
 #include "data/input_files.h"
 #include "object_store/remote_files.h"
@@ -208,6 +209,7 @@ Result<uint64_t> check_recorded_files(const SubmitterOptions& run, const pb::Wor
 
 Status check_input_before_publishing(const SubmitterOptions& run, const pb::JobSpec& spec,
                                      const pb::Workload& workload) {
+  const base::StepTimer timer("checking the input");
   const Status error = check_recorded_files(run, workload, /*was_verified=*/true).status();
   if (error.ok()) return {};
   if (error.code() != ErrorCode::kFailedPrecondition) {

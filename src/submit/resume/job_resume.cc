@@ -4,15 +4,17 @@
 
 #include <array>
 
+#include "base/step_timer.h"
 #include "data/features/schema_compatibility.h"
 #include "models/store/load_units.h"
 #include "models/workload.h"
 #include "protocol/spec_version.h"
+#include "submit/evaluation/validation_manifest.h"
 #include "submit/job_errors.h"
 #include "submit/planning/job_input.h"
 #include "submit/planning/job_settings.h"
 #include "submit/planning/model_settings.h"
-#include "submit/planning/prepare_job.h"
+#include "submit/preparation/prepare_job.h"
 #include "submit/resume/input_check.h"
 #include "submit/resume/input_relocation.h"
 #include "submit/resume/job_without_fingerprint.h"
@@ -211,6 +213,7 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec,
 }  // namespace
 
 Result<pb::JobSpec> plan_command(const JobCommand& command) {
+  const base::StepTimer timer("planning");
   // Planning reads the warm-start model several times. Its own reads report their errors.
   const std::string& init_model = command.run.init_model_directory;
   const Result<pb::ModelMetadata> first_metadata =
@@ -220,6 +223,7 @@ Result<pb::JobSpec> plan_command(const JobCommand& command) {
   ASSIGN_OR_RETURN(const auto listed_files, list_input(job.input, command.run));
   job.input.listing_filter = make_output_filter(command.run);
   job.validation_locations = command.run.validation_paths;
+  job.accepts_uneven_weights = command.run.quality_limits.publishes_inconclusive;
   ASSIGN_OR_RETURN(pb::JobSpec spec, plan_job(job, command.scratch_directory));
   spec.set_format_version(protocol::kJobSpecFormatVersion);
   spec.set_command_fingerprint(

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "submit/resume/job_command.h"
+#include "submit/planning/job_command.h"
 
 namespace spotps::submit {
 

@@ -5,12 +5,12 @@
 #include "migration/spec_conversion.h"
 #include "models/workload.h"
 #include "protocol/spec_version.h"
+#include "submit/evaluation/validation_manifest.h"
 #include "submit/export/commit_history.h"
+#include "submit/planning/job_command.h"
 #include "submit/planning/model_settings.h"
 #include "submit/planning/plan_delay.h"
 #include "submit/planning/plan_predictive_job.h"
-#include "submit/planning/prepare_job.h"
-#include "submit/resume/job_command.h"
 
 namespace spotps::submit {
 namespace {

@@ -1,17 +1,14 @@
 #include "submit/resume/job_without_fingerprint.h"
 
-#include <absl/strings/match.h>
 #include <fnmatch.h>
 
 #include <filesystem>
 #include <map>
 #include <set>
 
-#include "base/hash.h"
-#include "data/features/schema_compatibility.h"
-#include "data/file_header.h"
 #include "data/input_files.h"
 #include "data/synthetic/synthetic_spec.h"
+#include "migration/legacy_manifest.h"
 #include "object_store/file_patterns.h"
 #include "submit/job_errors.h"
 #include "submit/resume/input_check.h"
@@ -20,27 +17,6 @@ namespace spotps::submit {
 namespace {
 
 bool lacks_source(const pb::InputFile& file) { return file.is_converted() && !file.has_source(); }
-
-// Returns the names that 0.1.0 may have given to the conversion of this version of file.
-std::vector<std::string> list_converted_names(pb::InputFile file, const pb::Manifest& manifest) {
-  const auto source = data::open_input_file(file);
-  if (!source.ok()) return {};
-  pb::InputSchema schema = manifest.schema();
-  const Result<data::FileHeader> header =
-      data::read_file_header(file, **source, {.label_type = manifest.label_type()}, schema);
-  if (!header.ok()) return {};
-  file.set_format(manifest.schema().format());
-  file.set_data_offset(header->text.data_offset);
-  std::vector<std::string> names;
-  // A resume may have raised --max-bad-rows from its default.
-  for (const uint64_t max_bad_row_count : {manifest.max_bad_row_count(), uint64_t{0}}) {
-    const std::string identity =
-        fmt::format("1 {} {} {} {}", static_cast<int>(manifest.label_type()), max_bad_row_count,
-                    file.SerializeAsString(), manifest.schema().SerializeAsString());
-    names.push_back(fmt::format("{:016x}.spotps", base::hash_bytes(identity)));
-  }
-  return names;
-}
 
 // Needs no listing: the file may be deleted, or have a name that later releases hide.
 bool selects_file(const std::string& location, const std::string& file_location) {
@@ -54,34 +30,6 @@ bool selects_file(const std::string& location, const std::string& file_location)
   const std::string path = remove_last_slash(file_location);
   return ::fnmatch(pattern.c_str(), path.c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0 ||
          !object_store::select_objects(pattern, {{path}}).empty();
-}
-
-bool has_default_label_column(const pb::InputSchema& schema) {
-  for (const char* candidate : {"label", "click", "clicked", "target", "rating"}) {
-    const auto is_candidate = [&](const auto& name) {
-      return absl::EqualsIgnoreCase(name, candidate);
-    };
-    if (is_candidate(schema.label_column())) return true;
-    if (std::ranges::any_of(schema.feature_columns(), is_candidate) ||
-        std::ranges::any_of(schema.ignored_columns(), is_candidate))
-      break;
-  }
-  return schema.label_column().empty();
-}
-
-// Release 0.1.0 inferred only the label column, and took column options only from binary input.
-bool omits_column_option(const pb::InputSchema& given_schema, const pb::Manifest& manifest) {
-  const auto is_binary_input = [](const pb::InputFile& file) {
-    return file.format() == pb::FORMAT_BINARY && !file.is_converted();
-  };
-  if (std::ranges::any_of(manifest.files(), is_binary_input)) return false;
-  const pb::InputSchema& schema = manifest.schema();
-  pb::InputSchema required_schema;
-  if (!has_default_label_column(schema)) required_schema.set_label_column(schema.label_column());
-  *required_schema.mutable_ignored_columns() = schema.ignored_columns();
-  *required_schema.mutable_numeric_columns() = schema.numeric_columns();
-  *required_schema.mutable_real_columns() = schema.real_columns();
-  return !data::check_same_options(required_schema, given_schema).ok();
 }
 
 // Returns the number of locations that select manifest's files; or nullopt unless they select all
@@ -119,7 +67,7 @@ Status add_conversion_sources(const JobCommand& command, pb::Manifest& manifest)
   if (conversions_by_name.empty()) return {};
   ASSIGN_OR_RETURN(const auto listed_files, list_input(command.job.input, command.run));
   for (const pb::InputFile& file : listed_files) {
-    for (const std::string& name : list_converted_names(file, manifest)) {
+    for (const std::string& name : migration::list_converted_names(file, manifest)) {
       if (conversions_by_name.contains(name)) *conversions_by_name[name]->mutable_source() = file;
     }
   }
@@ -143,7 +91,8 @@ Status check_input_without_fingerprint(const JobCommand& command, const pb::Work
   if (manifest.has_synthetic()) {
     return require(has_synthetic_spec(input.locations, manifest.synthetic()), "has other --data");
   }
-  RETURN_IF_ERROR(require(!omits_column_option(input.schema, manifest), "lacks a column option"));
+  RETURN_IF_ERROR(
+      require(!migration::omits_column_option(input.schema, manifest), "lacks a column option"));
   const std::optional<size_t> location_count = count_selecting_locations(input.locations, manifest);
   RETURN_IF_ERROR(require(location_count.has_value(),
                           "does not name the versions of its files, or not in their order"));

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "models/workload.pb.h"
-#include "submit/resume/job_command.h"
+#include "submit/planning/job_command.h"
 
 // Release 0.1.0 stored no fingerprint of the command, and no source of a converted file.
 namespace spotps::submit {

@@ -5,7 +5,7 @@
 
 #include "models/store/model.pb.h"
 #include "models/workload.pb.h"
-#include "submit/resume/job_command.h"
+#include "submit/planning/job_command.h"
 
 // A published model records fingerprints of its command's options and of its job's input, so that a
 // repetition of the command can be recognized.

@@ -12,9 +12,9 @@
 #include "migration/legacy_workload.h"
 #include "models/workload.h"
 #include "models/workload_packing.h"
+#include "submit/evaluation/validation_manifest.h"
 #include "submit/job_errors.h"
 #include "submit/planning/job_settings.h"
-#include "submit/planning/prepare_job.h"
 #include "submit/resume/job_resume.h"
 #include "submit/training/init_model.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "models/workload.pb.h"
-#include "submit/resume/job_command.h"
+#include "submit/planning/job_command.h"
 
 namespace spotps::submit {
 

@@ -11,10 +11,10 @@
 #include "models/store/model_scorer.h"
 #include "models/workload.h"
 #include "protocol/spec_version.h"
+#include "submit/planning/job_command.h"
 #include "submit/planning/plan_units.h"
 #include "submit/resume/input_check.h"
 #include "submit/resume/model_identity.h"
-#include "submit/training/init_model.h"
 #include "submit/training/warm_start.h"
 
 namespace spotps::submit {

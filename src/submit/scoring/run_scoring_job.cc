@@ -12,7 +12,7 @@
 #include "submit/export/commit_history.h"
 #include "submit/export/shard_holders.h"
 #include "submit/job_errors.h"
-#include "submit/planning/prepare_job.h"
+#include "submit/planning/job_settings.h"
 #include "submit/publication/job_results.h"
 #include "submit/queue_ticket.h"
 #include "submit/run_job.h"

@@ -6,10 +6,10 @@
 #include "protocol/job_state.h"
 #include "protocol/restored_job.h"
 #include "submit/job_errors.h"
+#include "submit/output/snapshot_store.h"
 #include "submit/resume/job_resume.h"
 #include "submit/resume/model_identity.h"
 #include "submit/snapshots/snapshot_files.h"
-#include "submit/snapshots/snapshot_store.h"
 
 namespace spotps::submit {
 namespace {

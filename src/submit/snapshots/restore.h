@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "submit/resume/job_command.h"
+#include "submit/planning/job_command.h"
 
 namespace spotps::submit {
 

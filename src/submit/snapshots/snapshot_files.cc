@@ -8,7 +8,7 @@
 #include "models/workload.h"
 #include "protocol/restored_job.h"
 #include "submit/export/commit_history.h"
-#include "submit/publication/job_output.h"
+#include "submit/output/job_output.h"
 #include "submit/resume/input_check.h"
 
 namespace spotps::submit {

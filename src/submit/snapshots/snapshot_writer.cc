@@ -14,11 +14,11 @@
 #include "submit/export/model_metadata.h"
 #include "submit/export/shard_export.h"
 #include "submit/export/shard_holders.h"
-#include "submit/publication/job_output.h"
+#include "submit/output/job_output.h"
+#include "submit/output/snapshot_store.h"
 #include "submit/publication/report.h"
 #include "submit/resume/model_identity.h"
 #include "submit/snapshots/snapshot_files.h"
-#include "submit/snapshots/snapshot_store.h"
 
 namespace spotps::submit {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "models/workload.pb.h"
 #include "protocol/status.pb.h"
-#include "submit/evaluation/quality_limits.h"
+#include "submit/quality_limits.h"
 
 // Judges the training loss that workers report. Both functions return "" unless it has diverged.
 namespace spotps::submit {

@@ -10,10 +10,10 @@
 #include "object_store/file_patterns.h"
 #include "object_store/name_order.h"
 #include "submit/job_errors.h"
-#include "submit/planning/prepare_job.h"
-#include "submit/publication/job_output.h"
-#include "submit/resume/job_command.h"
-#include "submit/snapshots/snapshot_store.h"
+#include "submit/output/job_output.h"
+#include "submit/output/snapshot_store.h"
+#include "submit/planning/job_command.h"
+#include "submit/planning/job_settings.h"
 #include "submit/training/warm_start.h"
 
 namespace spotps::submit {
@@ -69,14 +69,6 @@ Result<std::vector<std::string>> list_published_models(const SubmitterOptions& o
 }
 
 }  // namespace
-
-std::string resolve_links(const std::string& location) {
-  if (object_store::is_url(location)) return location;
-  std::error_code error;
-  const std::filesystem::path path =
-      std::filesystem::weakly_canonical(std::filesystem::absolute(location, error), error);
-  return error ? location : path.string();
-}
 
 bool is_model_pattern(const std::string& location) {
   // In a URL other than s3:// a question mark starts the query, which may be secret.

@@ -7,9 +7,6 @@
 // Finds the model that --init-model names.
 namespace spotps::submit {
 
-// Returns a URL unchanged, and a path in absolute form without symbolic links.
-std::string resolve_links(const std::string& location);
-
 // Returns whether a value of --init-model has wildcards.
 bool is_model_pattern(const std::string& location);
 

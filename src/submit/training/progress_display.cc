@@ -43,7 +43,7 @@ std::string format_throughput(const pb::JobStatus& status) {
 
 std::string format_progress(const pb::JobStatus& status) {
   const auto percentage = static_cast<int>(100 * client::estimate_progress_fraction(status));
-  std::string text = status.min_clock() < 0 ? "loading the warm-start model"
+  std::string text = status.min_clock() < 0 ? "loading the model"
                                             : fmt::format("{:3}% clock {}/{}", percentage,
                                                           status.min_clock(), status.clock_count());
   if (status.min_clock() < 0 && status.wait_reason().empty()) return text;

@@ -61,7 +61,7 @@ def test_other_cluster_at_a_peer_address_is_not_joined(group, start_spotps, tmp_
     group.check_keys()
 
 
-def test_foreign_disk_joins_both_peers_and_keeps_its_log(group):
+def test_foreign_disk_waits_and_keeps_its_log(group):
     start_and_write(group)
     group.kill(0, 1, 2)
     os.rename(group.data_directories[2], f"{group.data_directories[2]}.old")
@@ -72,10 +72,15 @@ def test_foreign_disk_joins_both_peers_and_keeps_its_log(group):
     group.kill(2)
     group.write_keys(0)
     group.restore_disk(2)
+    directories = list_directories(group, 2)
     group.start(2)
-    wait_for_log_text(group.processes[2], "has joined")
+    text = wait_for_log_text(group.processes[2], "has joined", "with an empty directory")
+    assert text != "has joined" and list_directories(group, 2) == directories
+    group.write_keys(0)
+    group.kill(2)
+    group.erase_disk(2)
+    group.start(2)
     group.check_keys()
-    assert len(list_directories(group, 2, "retained-member-*")) == 1
 
 
 def test_late_import_does_not_overwrite_later_writes(group):

@@ -127,8 +127,8 @@ class TracedJob:
         assert acknowledged_attempts <= set(read_commits(self._directory / "out")[:, 2].tolist())
         assert all(process.is_running() for process in self.group.processes)
 
-    def finish_and_check(self):
-        acknowledged_attempts = self.list_acknowledged_attempts()
+    def finish_and_check(self, acknowledged_attempts=None):
+        acknowledged_attempts = acknowledged_attempts or self.list_acknowledged_attempts()
         self.run_at_full_speed()
         self.start_servers()
         self.start_worker()
@@ -409,20 +409,32 @@ def test_repeated_command_does_not_discard_the_job_on_returning_disks(start_spot
     job.finish_and_check()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/three-empty-disks-start-a-new-cluster.md")
-def test_job_survives_three_disks_that_return_one_at_a_time(job):
+@pytest.mark.parametrize("repeats_command", [False, True])
+def test_job_survives_three_disks_that_return_one_at_a_time(job, repeats_command):
     job_id = job.cluster.wait_for_status()["job_id"]
     job.group.kill(0, 1, 2)
     job.kill_clients_and_servers()
+    acknowledged_attempts = job.list_acknowledged_attempts()
     for directory in job.group.data_directories:
         os.rename(directory, f"{directory}.old")
     job.group.start(0, 1, 2)
     job.start_servers()
     job.group.wait_for_voters()
+    if repeats_command:
+        job.start_worker()
+        job.start_submitter()
+        job.wait_for_acknowledgements()
     for index in range(3):
-        job.restart_with_disks(index)
+        job.group.kill(index)
+        job.mount_disk("coordinator", index)
+        job.group.start(index)
+        if index == 0:
+            job.group.wait_for_log_line(0, "If the others have started without their disks")
+        else:
+            job.group.wait_for_voters(tuple(range(index + 1)))
     assert job.cluster.wait_for_status()["job_id"] == job_id
+    job.kill_clients_and_servers()
+    job.finish_and_check(acknowledged_attempts)
 
 
 @pytest.mark.parametrize("action", ["mount", "recover", "recover with TLS"])

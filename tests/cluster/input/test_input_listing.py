@@ -7,17 +7,8 @@ import pytest
 
 import spotps
 from harness import run_spotps
-from storage_server import StorageServer, make_environment
 
 ROW = "1 1:1\n"
-
-
-@pytest.fixture
-def storage(monkeypatch):
-    with StorageServer() as server:
-        for name, value in make_environment(server.url).items():
-            monkeypatch.setenv(name, value)
-        yield server
 
 
 @pytest.fixture(params=["local", "bucket"])

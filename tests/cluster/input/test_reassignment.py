@@ -6,6 +6,7 @@ import os
 import random
 import re
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -22,9 +23,6 @@ from test_splits import (MIB, compress_with_zstd, count_keys, get_read_ratio,  #
                          make_libsvm_text, server, start_job, wait_for_peak_memory)
 
 MAX_REASSIGNMENT_SECONDS = 10
-IS_SLOW_ON_LINK = pytest.mark.xfail(strict=False, raises=AssertionError,
-                                    reason="journal/bugs/takeover-slow-beside-later-files.md")
-SLOW_STREAM = pytest.param(False, marks=IS_SLOW_ON_LINK)
 FAILING_WORKER_SCRIPT = """
 import spotps
 with spotps.Worker() as worker:
@@ -96,9 +94,7 @@ def check_takeover(storage_server, train, lose_reader):
 
 @pytest.mark.parametrize("compress, shares_output", [
     (compress_with_gzip, True), (compress_with_zstd, True), (compress_with_gzip, False),
-    pytest.param(compress_with_zstd, False, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="journal/bugs/remote-gzip-reread-from-start.md"))])
+    (compress_with_zstd, False)])
 def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # noqa: F811
                                                           compress, shares_output):
     rows = put_long_object(server, compress, 25)
@@ -107,6 +103,22 @@ def test_lost_reader_of_a_long_object_is_replaced_in_time(server, start_job,  # 
     train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
     check_takeover(server, train, lambda: (reader.kill(), train.start_workers(1)))
     check_feature_counts(train, count_keys(rows))
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes half a minute")
+@pytest.mark.parametrize("window_log", [20, pytest.param(27, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/remote-gzip-reread-from-start.md"))])
+def test_lost_reader_of_a_zstd_frame_without_a_copy_is_replaced_in_time(
+        server, start_job, window_log):  # noqa: F811
+    generator = random.Random(1)
+    text = b"".join(f"{row % 2} {row}:1 # {generator.randbytes(800).hex()}{'x' * 2400}\n".encode()
+                    for row in range(50_000))
+    server.put_object("/bucket/clicks", subprocess.check_output(
+        ["zstd", "-1", f"--long={window_log}"], input=text))
+    train = start_job("--order", "time", "--compute-time-ms", 20, shares_output=False)
+    (reader,) = train.start_workers(1)
+    train.wait_for_status(lambda status: status["progress_fraction"] > 0.5)
+    check_takeover(server, train, lambda: (reader.kill(), train.start_workers(1)))
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes up to a minute")
@@ -169,7 +181,7 @@ def put_random_object(storage_server, compress, row_count, reads_copy):
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
-@pytest.mark.parametrize("reads_copy", [True, SLOW_STREAM])
+@pytest.mark.parametrize("reads_copy", [True, False])
 @pytest.mark.parametrize("worker_options", [[], ["--input-memory-mib", 32]])
 def test_lost_reader_of_a_zstd_frame_on_a_shared_link_is_replaced_in_time(
         server, start_job, worker_options, reads_copy):  # noqa: F811
@@ -209,7 +221,7 @@ def check_commits_after_loss(storage_server, train, loss_fraction):
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-@pytest.mark.parametrize("reads_copy", [pytest.param(True, marks=IS_SLOW_ON_LINK), SLOW_STREAM])
+@pytest.mark.parametrize("reads_copy", [True, False])
 def test_default_units_of_a_zstd_frame_on_a_shared_link_commit_in_time_after_a_loss(
         server, start_job, reads_copy):  # noqa: F811
     put_random_object(server, compress_with_zstd, 1_000_000, reads_copy)
@@ -224,7 +236,7 @@ def compress_in_short_frames(text):
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
 @pytest.mark.parametrize("compress", [compress_in_short_frames, compress_with_gzip])
-@pytest.mark.parametrize("reads_copy", [True, SLOW_STREAM])
+@pytest.mark.parametrize("reads_copy", [True, False])
 def test_takeover_within_a_file_on_a_shared_link_commits_in_time(
         server, start_job, compress, reads_copy):  # noqa: F811
     put_random_object(server, compress, 500_000, reads_copy)
@@ -232,7 +244,7 @@ def test_takeover_within_a_file_on_a_shared_link_commits_in_time(
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes two minutes")
-@pytest.mark.parametrize("reads_copy", [True, SLOW_STREAM])
+@pytest.mark.parametrize("reads_copy", [True, False])
 @pytest.mark.parametrize("file_count, row_count", [(8, 170_000), (12, 100_000)])
 def test_takeover_among_several_files_on_a_shared_link_commits_in_time(
         server, start_job, file_count, row_count, reads_copy):  # noqa: F811

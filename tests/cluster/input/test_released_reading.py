@@ -16,7 +16,7 @@ import pytest
 import spotps
 from harness import FIXTURE_DIRECTORY, run_spotps
 from model_files import load_feature_keys
-from parquet_files import write_parquet_files
+from parquet_files import require_parquet_module, write_parquet_files
 from test_value_keys import train_model
 
 ARCHIVE_PATH = FIXTURE_DIRECTORY / "reading-v3.tar.gz"
@@ -63,7 +63,9 @@ def release_directory(tmp_path):
 @pytest.mark.parametrize("name", NAMES)
 def test_released_model_keeps_its_keys_and_predictions(release_directory, tmp_path, name):
     model = release_directory / f"{name}.model"
-    for path in [release_directory / name, release_directory / f"{name}.spotps"]:
+    for path in [release_directory / f"{name}.spotps", release_directory / name]:
+        if path.name == "lists":
+            require_parquet_module()
         assert run_spotps("predict", "--model", model, "--data", path).stdout == \
             (release_directory / f"{name}.predictions").read_text()
         next_model = train_model(tmp_path / path.name, path, "--init-model", model)

@@ -146,6 +146,8 @@ def test_one_schema_serves_conversions_warm_starts_and_predictions(tmp_path):
     ("real}", "real", "schema.yaml:6: invalid YAML"),
     ("labels: [click]\n", "", "schema.yaml:1: expected labels"),
     (SCHEMA, "", "schema.yaml:1: found 0 YAML documents"),
+    (SCHEMA, "{labels: [click]},", "schema.yaml:1: expected 1 YAML document, but more text"),
+    ("columns:", "---\ncolumns:", "schema.yaml:2: expected 1 YAML document, but more text"),
     ("item", "ad", 'rows:1: the feature column "ad" is missing (--schema declares it)')])
 def test_wrong_schema_file_is_refused(tmp_path, old_text, new_text, expected_text):
     schema_path = write_file(tmp_path / "schema.yaml", SCHEMA.replace(old_text, new_text))

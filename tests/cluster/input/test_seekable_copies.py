@@ -114,6 +114,23 @@ def test_resume_replaces_a_copy_that_has_the_rows_of_another_file(storage, clust
     check_counts(rows)
 
 
+def test_copy_of_an_earlier_version_of_a_file_is_never_read(storage, cluster):
+    put_input(storage, compress_with_zstd)
+    cluster.abandon_job(*ARGUMENTS)
+    stale_copies = {path: storage.objects[path] for path in list_copies(storage)}
+    text, rows = make_libsvm_text(50_000, 7)
+    storage.put_object(INPUT_PATH, compress_with_zstd(text))
+    submitter = cluster.start_submitter(*ARGUMENTS)
+    assert submitter.wait_for_exit() != 0
+    assert "changed" in submitter.read_log()
+
+    cluster.start_command("cancel").wait_for_success()
+    storage.objects.update(stale_copies)
+    assert list_copies(storage)
+    cluster.run_job(*ARGUMENTS).wait_for_success()
+    check_counts(rows)
+
+
 def test_interrupted_conversion_leaves_no_copy(storage, cluster):
     text, rows = make_libsvm_text(20_000)
     storage.put_object(INPUT_PATH, compress_with_gzip(text) * 20)
@@ -142,8 +159,6 @@ def make_wide_text():
 
 
 @pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="takes a minute")
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/takeover-slow-beside-later-files.md")
 @pytest.mark.parametrize("file_count", [1, 8])
 def test_takeover_of_a_copy_on_a_shared_link_commits_in_time(storage, cluster, file_count):
     text, _ = make_wide_text()

@@ -64,6 +64,17 @@ def check_output(output, arguments):
     assert is_equal
 
 
+def test_wait_for_a_second_machine_names_the_option_and_counts_no_loader(cluster, directory,
+                                                                         tmp_path):
+    cluster.servers[1].kill()
+    cluster.start_command("server", "--listen=127.0.0.1:0", "--machine=0", "--data-directory",
+                          tmp_path / "colocated")
+    command = start_prediction(cluster, make_arguments(directory), tmp_path / "out")
+    wait_until(lambda: "--machine" in command.read_log().partition("through this machine")[2])
+    assert cluster.get_status()["worker_count"] == 0
+    assert "warm" not in command.read_log()
+
+
 def test_rows_are_written_once_although_workers_and_the_command_are_lost(cluster, directory,
                                                                          tmp_path):
     arguments, output = make_arguments(directory), tmp_path / "out"

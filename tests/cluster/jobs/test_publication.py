@@ -10,19 +10,16 @@ import pytest
 
 from harness import get_status, run_spotps, wait_until
 from job_commands import (JobCluster, RequestBarrier, fail_first_request, make_rows,
-                          read_json_object, read_key_counts, use_storage)
-from storage_server import StorageServer
+                          read_json_object, read_key_counts)
 
 SMALL_CLUSTER = ["--coordinator-count", 1, "--servers", 2, "--shards", 2, "--workers", 1]
 
 
 @pytest.fixture
-def storage(monkeypatch, tmp_path):
-    with StorageServer() as server:
-        use_storage(server, monkeypatch, tmp_path)
-        for day in (1, 2, 3):
-            server.put_object(f"/bucket/day-{day}/part", make_rows(day, 10 * day))
-        yield server
+def storage(storage):
+    for day in (1, 2, 3):
+        storage.put_object(f"/bucket/day-{day}/part", make_rows(day, 10 * day))
+    return storage
 
 
 @pytest.fixture

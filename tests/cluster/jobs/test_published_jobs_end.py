@@ -7,8 +7,7 @@ import time
 import pytest
 
 from harness import wait_until
-from job_commands import JobCluster, RequestBarrier, make_rows, read_key_counts, use_storage
-from storage_server import StorageServer
+from job_commands import JobCluster, RequestBarrier, make_rows, read_key_counts
 from test_publication import is_write_of, make_night_arguments
 
 JOB_ARGUMENTS = ["--model", "integer", "--data", "s3://bucket/day-1/"]
@@ -16,11 +15,9 @@ OWN_ARGUMENTS = [*JOB_ARGUMENTS, "--output", "s3://bucket/out"]
 
 
 @pytest.fixture
-def storage(monkeypatch, tmp_path):
-    with StorageServer() as server:
-        use_storage(server, monkeypatch, tmp_path)
-        server.put_object("/bucket/day-1/part", make_rows(1))
-        yield server
+def storage(storage):
+    storage.put_object("/bucket/day-1/part", make_rows(1))
+    return storage
 
 
 @pytest.fixture
@@ -85,7 +82,8 @@ def test_repeated_command_leaves_a_revived_job_to_an_attached_submitter(storage,
     assert read_key_counts(tmp_path / "other") == {1: 10}
 
 
-def test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter(storage, cluster):
+def export_published_job_again(storage, cluster):
+    """Publishes a job that stays sealed, and holds a second submitter's export of it."""
     own_barrier = RequestBarrier(lambda request: is_write_of(request, "model.json"))
     storage.select_request_fault = own_barrier
     cluster.start_worker()
@@ -103,6 +101,11 @@ def test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter(storage,
     other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", "s3://bucket/other",
                                               *cluster.get_job_id_arguments())
     other_barrier.wait_for_request()
+    return other_submitter, other_barrier
+
+
+def test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter(storage, cluster):
+    other_submitter, other_barrier = export_published_job_again(storage, cluster)
     cluster.run_submitter(*OWN_ARGUMENTS).wait_for_success()
     other_barrier.release_requests()
     other_submitter.wait_for_success()
@@ -110,23 +113,7 @@ def test_repeated_command_leaves_a_sealed_job_to_an_exporting_submitter(storage,
 
 
 def test_exporting_submitter_keeps_its_job_across_a_failover(storage, cluster, tmp_path):
-    own_barrier = RequestBarrier(lambda request: is_write_of(request, "model.json"))
-    storage.select_request_fault = own_barrier
-    cluster.start_worker()
-    submitter = cluster.start_submitter(*OWN_ARGUMENTS)
-    own_barrier.wait_for_request()
-    cluster.coordinator.kill()
-    own_barrier.release_requests()
-    wait_until(lambda: "Model: " in submitter.read_log(), "the model is published")
-    submitter.kill()
-    cluster.start_coordinator()
-
-    other_barrier = RequestBarrier(
-        lambda request: request.command == "PUT" and "/other/report" in request.path)
-    storage.select_request_fault = other_barrier
-    other_submitter = cluster.start_submitter(*JOB_ARGUMENTS, "--output", "s3://bucket/other",
-                                              *cluster.get_job_id_arguments())
-    other_barrier.wait_for_request()
+    other_submitter, other_barrier = export_published_job_again(storage, cluster)
     cluster.coordinator.kill()
     cluster.start_coordinator()
     cluster.get_status()

@@ -10,19 +10,10 @@ import pytest
 
 from harness import read_export
 from standing_cluster import StandingCluster
-from storage_server import StorageServer, make_environment
 
 # With these long random paths, the compressed list of this many files exceeds an etcd value.
 LONG_LIST_FILE_COUNT = 400
 NAMES_PER_PATH = 10
-
-
-@pytest.fixture
-def storage(monkeypatch):
-    with StorageServer() as server:
-        for name, value in make_environment(server.url).items():
-            monkeypatch.setenv(name, value)
-        yield server
 
 
 @pytest.fixture

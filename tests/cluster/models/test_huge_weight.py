@@ -1,5 +1,7 @@
 """One heavy training row does not ruin a model, and heavy rows that are no outliers count fully."""
 
+import re
+
 import numpy as np
 import pytest
 
@@ -47,15 +49,38 @@ def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, cardina
     assert job.predict_rows(path) @ counts == pytest.approx(cells[-1] @ counts, rel=0.2)
 
 
+def write_heavy_rows(path):
+    """0.1% of the rows have 91% of the weight."""
+    weights = np.where(np.arange(60_000) % 1000 == 500, 10_000, 1)
+    return write_csv(path, draw_clicks(60_000, 200) | {"w": weights})
+
+
+def test_dcn_is_refused_if_a_few_rows_have_most_of_the_weight(tmp_path):
+    job = FinishedJob(tmp_path / "out", "--model=dcn", "--weight-column=w",
+                      "--data", write_heavy_rows(tmp_path / "data.csv"), expected_status=1)
+    assert re.search(r"about \d+ rows have an effective row count of \d\d,", job.log)
+    assert "--publish-inconclusive" in job.log
+    assert not list(job.output_directory.glob("*model"))
+
+
+@pytest.mark.parametrize("weighted_rows", ["non-clicks", "one click"])
+def test_dcn_accepts_weights_of_a_label_and_one_outlier(tmp_path, weighted_rows):
+    rows = draw_clicks(5000, 200, bias=-3)
+    weights = np.where(rows["label"], 1, 1000 if weighted_rows == "non-clicks" else 1)
+    weights[rows["label"].argmax()] = 10**6 if weighted_rows == "one click" else 1
+    job = FinishedJob(tmp_path / "out", "--model=dcn", "--hidden-units=8", "--weight-column=w",
+                      "--data", write_csv(tmp_path / "data.csv", rows | {"w": weights}))
+    assert job.read_report()["example_count"] == 5000
+
+
 @pytest.mark.xfail(strict=False, raises=AssertionError,
                    reason="journal/bugs/dcn-with-heavy-row-weights.md")
 def test_dcn_learns_as_much_as_lr_if_a_few_rows_have_most_of_the_weight(tmp_path):
-    rows, held_out = draw_clicks(60_000, 200), draw_clicks(30_000, 9999)
-    weights = np.where(np.arange(60_000) % 1000 == 500, 10_000, 1)
-    path = write_csv(tmp_path / "data.csv", rows | {"w": weights})
+    path, held_out = write_heavy_rows(tmp_path / "data.csv"), draw_clicks(30_000, 9999)
 
     def compute_loss(model):
-        job = FinishedJob(tmp_path / model, "--model", model, "--data", path, "--weight-column=w")
+        job = FinishedJob(tmp_path / model, "--model", model, "--data", path, "--weight-column=w",
+                          "--publish-inconclusive")
         predictions = job.predict_rows(write_csv(tmp_path / "held-out.csv", held_out))
         return compute_log_loss(predictions, held_out["label"])
 

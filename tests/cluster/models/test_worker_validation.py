@@ -1,11 +1,14 @@
 """The workers of a `dcn` job predict its validation rows."""
 
 import json
+import os
+import random
 import signal
 
 import pytest
 
 from harness import run_spotps, wait_until
+from parquet_files import write_parquet_files
 from standing_cluster import StandingCluster
 from storage_server import StorageServer, make_environment
 
@@ -84,3 +87,64 @@ def test_large_remote_rows_are_copied_after_the_submission(start_spotps, tmp_pat
             figures = evaluate_model(f"s3://bucket/{night}/model", tmp_path / "validation.csv")
             assert report["validation_example_count"] == 520_000
             assert report["validation_log_loss"] == pytest.approx(figures["log_loss"], rel=1e-6)
+
+
+def test_workers_read_the_copy_of_a_long_row_group(start_spotps, tmp_path, monkeypatch):
+    """Each of them would fetch most of the original."""
+    for name, row_count in [("train", 20_000), ("validation", 520_000)]:
+        write_parquet_files((tmp_path / f"{name}.parquet", {
+            "label": [int(row % 7 < 2 + row % 2) for row in range(row_count)],
+            "site": [f"s{row % 7}" for row in range(row_count)]}, {}))
+    with StorageServer() as storage:
+        for name, value in make_environment(storage.url, XDG_STATE_HOME=str(tmp_path)).items():
+            monkeypatch.setenv(name, value)
+        storage.put_object("/bucket/held.parquet", (tmp_path / "validation.parquet").read_bytes())
+        cluster = StandingCluster(start_spotps, tmp_path)
+        submitter = cluster.start_command(
+            "submit", *NETWORK, "--data", tmp_path / "train.parquet", "--output=s3://bucket/out",
+            "--validation=s3://bucket/held.parquet")
+        wait_until(lambda: any("/converted-input/validation-" in path
+                               for path in list(storage.objects)), "the copy")
+        del storage.objects["/bucket/held.parquet"]
+        cluster.start_command("worker")
+        submitter.wait_for_success()
+        assert "the workers have predicted 520000 validation rows" in submitter.read_log()
+        report = json.loads(storage.objects["/bucket/out/report.json"][0])
+        figures = evaluate_model("s3://bucket/out/model", tmp_path / "validation.parquet")
+        assert report["validation_log_loss"] == pytest.approx(figures["log_loss"], rel=1e-6)
+
+
+@pytest.mark.skipif(not os.environ.get("SPOTPS_LONG_TESTS"), reason="validates on 520,000 rows")
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/validation-rereads-row-group.md")
+def test_workers_fetch_only_their_chunks_with_a_local_output(start_spotps, tmp_path, monkeypatch):
+    def record_request(request):
+        if "Range" in request.headers:
+            first, last = map(int, request.headers["Range"].removeprefix("bytes=").split("-"))
+            read_sizes.append(last - first + 1)
+    read_sizes = []
+    generator = random.Random(1)
+    for name, row_count in [("train", 20_000), ("validation", 520_000)]:
+        write_parquet_files((tmp_path / f"{name}.parquet", {
+            "label": [int(row % 7 < 2 + row % 2) for row in range(row_count)],
+            "site": [f"s{row % 7}" for row in range(row_count)],
+            **{f"price{index}": [generator.random() for _ in range(row_count)]
+               for index in range(4)}}, {"write_page_index": False}))
+    contents = (tmp_path / "validation.parquet").read_bytes()
+    with StorageServer() as storage:
+        for name, value in make_environment(storage.url, XDG_STATE_HOME=str(tmp_path)).items():
+            monkeypatch.setenv(name, value)
+        storage.put_object("/bucket/held.parquet", contents)
+        cluster = StandingCluster(start_spotps, tmp_path)
+        submitter = cluster.start_command(
+            "submit", *NETWORK, "--data", tmp_path / "train.parquet", "--output", tmp_path / "out",
+            "--validation=s3://bucket/held.parquet")
+        wait_until(lambda: any(tmp_path.glob("out/**/validation-*.spotps")), "the copy")
+        storage.select_request_fault = record_request
+        for _ in range(4):
+            cluster.start_command("worker", "--threads=1")
+        submitter.wait_for_success()
+        if "the workers have predicted 520000 validation rows" not in submitter.read_log():
+            pytest.fail("the submitter has validated the model")
+        read_ratio = sum(read_sizes) / len(contents)
+        assert read_ratio <= 2  # Row groups of 65,536 rows give about 1.6.

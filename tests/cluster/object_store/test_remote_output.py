@@ -89,6 +89,56 @@ def check_bucket_result(storage, directory, prefix="/bucket/night 1/"):
     check_job_result(directory / "download", CLOCK_COUNT)
 
 
+def seal_job(storage, command):
+    """Leaves the job sealed. A server that lags at the seal would get no shard to export."""
+    storage.select_request_fault = \
+        lambda request: (403, "AccessDenied") if ".npy" in request.path else None
+    assert "cannot write" in run_spotps(*command, check=False).stderr
+    time.sleep(1)
+
+
+def test_other_replicas_replace_a_failed_upload(storage, start_cluster, tmp_path):
+    def refuse_first_server(request):
+        if request.command != "PUT" or "-server0." not in request.path:
+            return None
+        # The submitter checks the size of each part that it accepts.
+        wait_until(lambda: len(checked_paths) >= 4, "the other servers' parts")
+        return 403, "AccessDenied"
+
+    def select_fault(request):
+        if request.command == "GET" and request.path.endswith(".npy"):
+            checked_paths.add(request.path)
+        return refuse_first_server(request)
+    checked_paths = set()
+    command = ["submit", "--coordinators", start_cluster()[0], *JOB, "--output", OUTPUT_URL]
+    seal_job(storage, command)
+    storage.select_request_fault = select_fault
+    result = run_spotps(*command)
+    assert "other servers write the shards of server" in result.stderr
+    assert all(re.search(r"-server[12]\.", name) for name in list_part_names(storage))
+    check_bucket_result(storage, tmp_path)
+
+
+def test_backup_replaces_a_slow_upload_which_is_deleted(storage, start_cluster):
+    """Each of the three shards has about 22 MB, which takes a multipart upload."""
+    def hold_first_server(request):
+        if request.command == "PUT" and "-server0." in request.path:
+            released.wait(120)
+    released = threading.Event()
+    command = ["submit", "--coordinators", start_cluster()[0], "--model=integer", "--partitions=2",
+               "--clocks=2", "--keys", 10**15, "--keys-per-unit=700000", "--shards=3",
+               "--servers=3", "--output", OUTPUT_URL]
+    seal_job(storage, command)
+    storage.select_request_fault = hold_first_server
+    result = run_spotps(*command)
+    assert "also writes shard" in result.stderr and "warning" not in result.stderr
+    names = list_part_names(storage)
+    assert len(names) == 3 and all(re.search(r"-server[12]\.", name) for name in names)
+    wait_until(lambda: not storage.uploads, "the deletion of the slow upload")
+    released.set()
+    assert run_spotps("export", "--model", f"{OUTPUT_URL}/model").stdout.count("\n") > 2_700_000
+
+
 def test_servers_upload_through_latency_errors_and_expiring_tokens(storage, tmp_path):
     generator = random.Random(1)
     part_requests = []

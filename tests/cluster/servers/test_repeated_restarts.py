@@ -5,6 +5,8 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
+
 from harness import wait_until
 from server_group import MEBIBYTE, ServerGroup
 
@@ -25,7 +27,9 @@ def wait_for_read_bytes(pids: list[int], byte_count: int) -> bool:
     return False
 
 
-def test_interrupted_replays_of_the_wal_accumulate(start_process, tmp_path):
+@pytest.mark.parametrize("read_fraction", [1 / 2, pytest.param(1 / 32, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/interrupted-replay-starts-again.md"))])
+def test_interrupted_replays_of_the_wal_accumulate(start_process, tmp_path, read_fraction):
     def count_wal_bytes():
         return sum(path.stat().st_size for path in group.list_files("a", "*.wal"))
 
@@ -42,7 +46,7 @@ def test_interrupted_replays_of_the_wal_accumulate(start_process, tmp_path):
     for _ in range(RESTART_COUNT):
         group.start_servers("ab")
         if not wait_for_read_bytes([server.pid for server in group.servers.values()],
-                                   wal_bytes // 2):
+                                   int(wal_bytes * read_fraction)):
             break
         for server in group.servers.values():
             server.send_signal(signal.SIGKILL)  # kill_servers would delay it.

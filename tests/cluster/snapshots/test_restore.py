@@ -8,6 +8,7 @@ from check_integer_sums import read_commits
 from harness import run_spotps, wait_until
 from integer_job import check_job_result, make_job_arguments
 from job_commands import JobCluster, make_rows, read_key_counts
+from paced_job import FULL_SPEED
 from snapshot_files import (check_is_restored, check_snapshot_sums, destroy_disks, kill_train,
                             list_snapshots, wait_for_snapshots)
 
@@ -16,15 +17,18 @@ JOB = [*make_job_arguments(CLOCK_COUNT, 30), "--snapshot-interval-seconds", 0.2]
 SMALL_CLUSTER = ["--coordinator-count", 1, "--servers", 2]
 
 
-def test_train_survives_two_losses_of_every_disk(start_train):
-    first = start_train(*JOB, "--servers", 3)
+def test_train_survives_two_losses_of_every_disk(start_train, tmp_path):
+    """The job takes a minute at the emulated speed, so it outlasts the snapshots under any load."""
+    clock_count = 1000
+    job = [*make_job_arguments(clock_count, 30), "--snapshot-interval-seconds", 0.2]
+    first = start_train(*job, "--servers", 3)
     output = first.output_directory
     wait_for_snapshots(first, 3)
     destroy_disks(first)
     assert 2 <= len(list_snapshots(output)) <= 3
     first_commits = [check_snapshot_sums(snapshot) for snapshot in list_snapshots(output)][-1]
 
-    second = start_train(*JOB, *SMALL_CLUSTER)
+    second = start_train(*job, *SMALL_CLUSTER)
     wait_for_snapshots(second, 2)
     kill_train(second)
     shutil.rmtree(output / "cluster")
@@ -32,11 +36,14 @@ def test_train_survives_two_losses_of_every_disk(start_train):
     assert (commits[:len(first_commits)] == first_commits).all()
 
     # The restored job itself is resumed once.
-    third = start_train(*JOB, "--coordinator-count", 1, "--servers", 5)
+    third = start_train(*job, "--coordinator-count", 1, "--servers", 5)
     wait_for_snapshots(third, 3)
     kill_train(third)
-    start_train(*JOB, "--coordinator-count", 1, "--servers", 5).wait_for_success()
-    check_job_result(output, CLOCK_COUNT)
+    for index in range(2):
+        (tmp_path / f"worker-{index}").write_text(f"{FULL_SPEED}\n")
+    start_train(*job, "--coordinator-count", 1, "--servers", 5,
+                environment={"SPOTPS_SPEED_DIRECTORY": str(tmp_path)}).wait_for_success()
+    check_job_result(output, clock_count)
     check_is_restored(output, commits)
 
 

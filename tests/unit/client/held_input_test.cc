@@ -68,6 +68,11 @@ TEST_F(HeldInputTest, ReportsASeekHintOnce) {
   EXPECT_THAT(make_report().seek_hints(), IsEmpty());
 }
 
+TEST_F(HeldInputTest, DropsSeekHintsThatWouldExceedAFrame) {
+  for (const int index : {1, 2, 3}) input_.add_seek_hint(index, std::vector<uint64_t>(3 << 17));
+  EXPECT_EQ(make_report().seek_hints_size(), 1);
+}
+
 TEST_F(HeldInputTest, RunServesOneAttemptAtATimeAndOnlyItsOwnUnits) {
   input_.add_ready_run({0, 4}, nullptr);
   EXPECT_FALSE(input_.start_attempt({0, 3}, 1));

@@ -63,8 +63,9 @@ TEST_F(RateMeterTest, IsSteadyHoweverCommitsAreSpreadAndZeroAfterAStall) {
         const pb::JobStatus status = run_tick(unit_time);
         ASSERT_LT(status.examples_per_second(), 1.1 * expected_rate) << tick;
         if (tick < std::max(4 * period, 4s / kTickInterval)) continue;
-        ASSERT_NEAR(status.examples_per_second(), expected_rate, 0.025 * expected_rate) << tick;
-        ASSERT_NEAR(status.sustained_examples_per_second(), expected_rate, 0.025 * expected_rate);
+        const double tolerance = (spread == 0 && unit_time == 10s ? 0.007 : 0.025) * expected_rate;
+        ASSERT_NEAR(status.examples_per_second(), expected_rate, tolerance) << tick;
+        ASSERT_NEAR(status.sustained_examples_per_second(), expected_rate, tolerance);
         ASSERT_NEAR(status.recent_loss(), 0.25, 1e-9);
       }
       now += std::max<base::Duration>(4 * unit_time, 4s);

@@ -48,6 +48,51 @@ TEST_F(ValidationDispatcherTest, BacksUpTheChunkOfASilentWorker) {
   EXPECT_EQ(poll_task({1}).chunks(0).index(), 1);
 }
 
+TEST_F(ValidationDispatcherTest, LimitsBackupsIfAllChunksAreSlow) {
+  poll_task({0, 1});
+  EXPECT_TRUE(request_chunk().has_task());
+  EXPECT_TRUE(request_chunk().has_task());
+  now_ += 3s;
+  EXPECT_EQ(request_chunk().chunk_index(), 0);
+  EXPECT_FALSE(request_chunk().has_task());
+  // Chunk 1 has taken 3 s, so chunk 0 with its two workers has 12 s.
+  EXPECT_FALSE(request_chunk(1).has_task());
+  now_ += 11s;
+  poll_task({0});
+  EXPECT_FALSE(request_chunk().has_task());
+  now_ += 1s;
+  EXPECT_TRUE(request_chunk().has_task());
+}
+
+TEST_F(ValidationDispatcherTest, TwoWorkersReadEachChunkDuringTheLoad) {
+  poll_task({0, 1}, kPending);
+  pb::ChunkRequest request;
+  EXPECT_FALSE(dispatcher_.handle_chunk_request(request, kPending, now_).has_task());
+  request.set_reads_initial_rows(true);
+  pb::ChunkRequest waiting_request = request;
+  waiting_request.set_is_waiting(true);
+  for (const uint32_t expected_index : {0, 1, 0, 1}) {
+    const pb::ChunkReply reply = dispatcher_.handle_chunk_request(request, kPending, now_);
+    EXPECT_TRUE(reply.has_task() && reply.are_rows_pending());
+    EXPECT_EQ(reply.chunk_index(), expected_index);
+    const pb::ChunkReply waiting_reply =
+        dispatcher_.handle_chunk_request(waiting_request, kPending, now_);
+    EXPECT_TRUE(waiting_reply.are_rows_pending() && !waiting_reply.has_task());
+  }
+  EXPECT_FALSE(dispatcher_.handle_chunk_request(request, kPending, now_).has_task());
+
+  // The delay of a backup starts at the end of the load.
+  now_ += 60s;
+  poll_task({0, 1}, kPending);
+  EXPECT_FALSE(
+      dispatcher_.handle_chunk_request(waiting_request, kReadable, now_).are_rows_pending());
+  now_ += 3s;
+  EXPECT_FALSE(poll_task({0, 1}).is_abandoned());
+  EXPECT_FALSE(dispatcher_.handle_chunk_request(request, kReadable, now_).has_task());
+  now_ += 1s;
+  EXPECT_TRUE(dispatcher_.handle_chunk_request(request, kReadable, now_).has_task());
+}
+
 TEST_F(ValidationDispatcherTest, IsAbandonedOnlyWithoutWorkersOnceTheRowsExist) {
   for (int count = 0; count < 2; ++count, now_ += 5s) {
     EXPECT_FALSE(poll_task({0, 1}, kPending).is_abandoned());

@@ -10,13 +10,14 @@
 #include <thread>
 
 #include "etcd/etcd_executable.h"
-#include "etcd/first_election.h"
-#include "etcd/key_transfer.h"
-#include "etcd/log_inspection.h"
+#include "etcd/host/first_election.h"
+#include "etcd/host/member_process.h"
+#include "etcd/host/posix_host.h"
 #include "etcd/member_addresses.h"
-#include "etcd/member_directories.h"
-#include "etcd/member_process.h"
 #include "etcd/membership_records.h"
+#include "etcd/supervisor/key_transfer.h"
+#include "etcd/supervisor/log_inspection.h"
+#include "etcd/supervisor/member_directories.h"
 #include "net/event_loop.h"
 
 namespace spotps::etcd {
@@ -25,6 +26,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kMaxTryCount = 100;
+
+Result<StoredLog> inspect_logs(const MemberOptions& options) {
+  PosixHost host(options, /*credentials_directory=*/"");
+  return inspect_stored_logs(options, host);
+}
 
 class EtcdTest : public testing::Test {
  protected:
@@ -58,7 +64,7 @@ class EtcdTest : public testing::Test {
     ASSERT_TRUE(cluster.ok()) << cluster.status().message();
     process_ = std::move(cluster->process);
     member_directory_ = cluster->directory;
-    ASSERT_TRUE(mark_as_voter(member_directory_, {}).ok());
+    ASSERT_TRUE(mark_as_voter(base::get_posix_file_system(), member_directory_, {}).ok());
     call_until_ok([this](EtcdClient& client) -> Status {
       ASSIGN_OR_RETURN(const auto list, client.list_members());
       EXPECT_EQ(list.members_size(), 1);
@@ -210,7 +216,7 @@ TEST_P(EtcdFlushTest, WriteIsBelowTheStoredCommitIndexOfAFollower) {
   follower.address.back() = follower.listen_address.back() = '2';
   follower.data_directory = follower.coordinator_directory = directory_ + "/second";
   const std::string follower_url = make_peer_url(follower, follower.address);
-  const std::string follower_directory = *create_member_directory(follower.data_directory);
+  const std::string follower_directory = *create_private_member_directory(follower);
   uint64_t follower_id = 0;
   call_until_ok([&](EtcdClient& client) -> Status {
     ASSIGN_OR_RETURN(const auto addition, client.add_learner(follower_url));
@@ -241,7 +247,7 @@ TEST_P(EtcdFlushTest, WriteIsBelowTheStoredCommitIndexOfAFollower) {
   }
   follower_process->reset();
   process_.reset();
-  Result<StoredLog> log = inspect_stored_logs(follower, {});
+  Result<StoredLog> log = inspect_logs(follower);
   ASSERT_TRUE(log.ok()) << log.status().message();
   EXPECT_EQ(std::ranges::count(log->entries, "x", &KeyValue::key), 1);
 }
@@ -251,7 +257,7 @@ TEST_F(EtcdTest, LogWithATornRecordIsUsable) {
   execute_transaction({{"x", ""}, {{"x", "1"}}});
   execute_transaction({{"y", ""}, {{"y", torn_value}}});
   edit_wal(torn_value, [](std::fstream& file) { file << std::string(1 << 16, '\0'); });
-  const Result<StoredLog> log = inspect_stored_logs(member_, {});
+  const Result<StoredLog> log = inspect_logs(member_);
   ASSERT_TRUE(log.ok()) << log.status().message();
   EXPECT_EQ(log->directory, member_directory_);
   EXPECT_GE(log->summary.revision(), 3);
@@ -267,7 +273,7 @@ TEST_F(EtcdTest, KeysBeyondTheLimitsOfATransactionAreCopiedToANewCluster) {
     execute_transaction({{"absent", ""}, {{fmt::format("x{:03}", index), make_value(index)}}});
   }
   process_.reset();
-  Result<StoredLog> log = inspect_stored_logs(member_, {});
+  Result<StoredLog> log = inspect_logs(member_);
   ASSERT_TRUE(log.ok()) << log.status().message();
   EXPECT_EQ(log->entries.size(), 300);
 
@@ -281,7 +287,7 @@ TEST_F(EtcdTest, KeysBeyondTheLimitsOfATransactionAreCopiedToANewCluster) {
 TEST_F(EtcdTest, LogWithAFlippedBitIsCorruptAndIsKept) {
   execute_transaction({{"absent", ""}, {{"x", "value"}}});
   edit_wal("value", [](std::fstream& file) { file << 'V'; });
-  const Result<StoredLog> log = inspect_stored_logs(member_, {});
+  const Result<StoredLog> log = inspect_logs(member_);
   ASSERT_TRUE(log.ok()) << log.status().message();
   EXPECT_TRUE(log->is_corrupt);
   EXPECT_EQ(log->directory, "");
@@ -291,7 +297,7 @@ TEST_F(EtcdTest, LogWithAFlippedBitIsCorruptAndIsKept) {
 TEST_F(EtcdTest, LogIsNotCorruptIfEtcdCannotStartAtAll) {
   process_.reset();
   member_.executable = "/bin/false";
-  EXPECT_EQ(inspect_stored_logs(member_, {}).status().code(), ErrorCode::kAborted);
+  EXPECT_EQ(inspect_logs(member_).status().code(), ErrorCode::kAborted);
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
-#include "etcd/log_selection.h"
+#include "etcd/supervisor/log_selection.h"
 
 #include <gtest/gtest.h>
 
-#include "etcd/cluster_identity.h"
+#include "etcd/supervisor/cluster_identity.h"
 
 namespace spotps::etcd {
 namespace {

@@ -174,6 +174,26 @@ TEST_F(SchedulerCheckpointTest, ReadAheadThatIsLostWithTheCoordinatorIsAssignedA
   }
 }
 
+TEST_F(SchedulerCheckpointTest, OldestReadGetsASecondReaderEarlyOnlyAfterAFailover) {
+  pb::JobSpec spec = state_.get_spec();
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->add_split_unit_counts(80);
+  state_ = make_running_job(spec);
+  pb::WorkerReport report;
+  report.mutable_input()->set_read_depth(1);
+  second_report_ = report;
+  pb::HeldUnits::UnpreparedRange& range = *report.mutable_input()->add_unprepared_ranges();
+  range.set_end(80);
+  range.set_waiting_ms(2600);
+  for (const bool is_successor : {false, true}) {
+    start_term(/*worker_count=*/2);
+    for (int step = 0; step < 20 && effects_.updates[2].assignments().empty(); ++step)
+      send_report_after(100ms, report);
+    EXPECT_EQ(effects_.updates[2].assignments_size(), is_successor ? 1 : 0);
+    log_counters_after(100ms);
+  }
+}
+
 TEST_F(SchedulerCheckpointTest, OutageTimeoutContinuesAfterAFailover) {
   start_term(/*worker_count=*/1);
   ASSERT_FALSE(fail_attempts_for(15s));

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "fleet_simulation.h"
+#include "net/transport.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -261,6 +262,46 @@ TEST_F(SchedulerTest, OvertakenReadEndsOnlyIfItsFetchIsLate) {
   }
 }
 
+TEST(SeekHintsTest, KeepsOnlyTheNearestHintsOfUncommittedUnits) {
+  protocol::RangeSet uncommitted_units;
+  uncommitted_units.insert({12, 14});
+  uncommitted_units.insert({35, 50});
+  pb::HeldUnits input;
+  for (const int64_t index : {0, 10, 20, 30, 40, 50}) {
+    pb::HeldUnits::SeekHint& hint = *input.add_seek_hints();
+    hint.set_unit_index(index);
+    hint.add_words(index);
+  }
+  SeekHints hints;
+  hints.add_hints(input, uncommitted_units);
+  for (const auto& [index, expected_word] : {std::pair(12, 10), {25, 10}, {35, 30}, {55, 40}}) {
+    pb::WorkerUpdate update;
+    update.add_assignments()->set_begin(index);
+    hints.attach_nearest_hint(update);
+    EXPECT_THAT(update.assignments(0).seek_hint(), testing::ElementsAre(expected_word));
+  }
+}
+
+TEST(SeekHintsTest, KeepsAnUpdateWithLargeHintsWithinAFrame) {
+  protocol::RangeSet uncommitted_units;
+  uncommitted_units.insert({0, 3});
+  pb::HeldUnits input;
+  for (const int64_t index : {0, 1, 2}) {
+    pb::HeldUnits::SeekHint& hint = *input.add_seek_hints();
+    hint.set_unit_index(index);
+    hint.mutable_words()->Resize((index < 2 ? 2 : 3) << 17, UINT64_MAX);
+  }
+  SeekHints hints;
+  hints.add_hints(input, uncommitted_units);
+  pb::WorkerUpdate update;
+  for (const int64_t index : {0, 1, 2}) {
+    update.add_assignments()->set_begin(index);
+    hints.attach_nearest_hint(update);
+  }
+  EXPECT_EQ(update.assignments(1).seek_hint_size(), 2 << 17);
+  EXPECT_LE(update.ByteSizeLong(), net::kMaxFrameHeaderBytes);
+}
+
 TEST_F(SchedulerTest, SuccessorAssignsTheRestOfAPartlyCommittedSplitFirst) {
   pb::JobSpec spec = make_spec(40, 0);
   spec.mutable_scheduling()->set_prepares_runs(true);
@@ -283,6 +324,30 @@ TEST_F(SchedulerTest, SuccessorAssignsTheRestOfAPartlyCommittedSplitFirst) {
     if (is_held) continue;
     EXPECT_EQ(update.assignments(0).begin(), 31);
     EXPECT_EQ(update.assignments(0).end(), 40);
+  }
+}
+
+TEST_F(SchedulerTest, InterruptedReadDoesNotWaitForTheMemoryOfItsNextWorker) {
+  pb::JobSpec spec = make_spec(2, 0);
+  spec.mutable_scheduling()->set_prepares_runs(true);
+  spec.mutable_scheduling()->mutable_split_unit_counts()->Resize(2, 10);
+  for (const bool is_waiting_for_memory : {false, true}) {
+    start_job(spec);
+    for (const int64_t index : {0, 1}) {
+      add_worker(index + 1, 1);
+      pb::WorkerReport report;
+      pb::HeldUnits& input = *report.mutable_input();
+      input.set_read_depth(1);
+      input.set_is_waiting_for_memory(is_waiting_for_memory);
+      input.add_unprepared_ranges()->set_begin(10 * index);
+      input.mutable_unprepared_ranges(0)->set_end(10 * index + 10);
+      scheduler_->handle_report(index + 1, report, now_);
+    }
+    scheduler_->remove_worker(2, now_);
+    scheduler_->tick(now_);
+    const pb::WorkerUpdate update = scheduler_->take_effects(now_).updates[1];
+    ASSERT_EQ(update.assignments_size(), 1);
+    EXPECT_EQ(update.assignments(0).urgent_unit_count(), is_waiting_for_memory ? 1 : 0);
   }
 }
 
@@ -372,6 +437,40 @@ TEST_F(SchedulerTest, ClosedConnectionAbortsAllButAcceptedAttempts) {
   EXPECT_FALSE(scheduler_->find_lease(attempt_ids_.at({0, 1})));
   add_worker(2, 2);
   EXPECT_THAT(take_grants(2), ElementsAre(protocol::UnitId{0, 1}));
+}
+
+TEST_F(SchedulerTest, DeepJobReadsOneSplitForEachWorkerDuringTheLoad) {
+  const auto count_assignments = [&](base::Duration duration) {
+    int assignment_count = 0;
+    for (const base::TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += SchedulerOptions().tick_interval;
+      pb::WorkerReport report;
+      report.mutable_input()->set_read_depth(4);
+      scheduler_->handle_report(1, report, now_);
+      scheduler_->tick(now_);
+      assignment_count += scheduler_->take_effects(now_).updates[1].assignments_size();
+    }
+    return assignment_count;
+  };
+  for (const uint32_t window_unit_count : {0, 4}) {
+    pb::JobSpec spec = make_spec(8, 3);
+    spec.set_load_unit_count(1);
+    spec.set_window_unit_count(window_unit_count);
+    spec.mutable_scheduling()->set_prepares_runs(true);
+    spec.mutable_scheduling()->mutable_split_unit_counts()->Resize(10, 8);
+    start_job(spec);
+    add_worker(1, 1);
+    add_worker(2, 1, /*is_loader=*/true);
+    ASSERT_THAT(take_grants(2), ElementsAre(protocol::UnitId{protocol::kLoadClock, 0}));
+    if (window_unit_count == 0) {
+      EXPECT_GT(count_assignments(500ms), 1);
+      continue;
+    }
+    EXPECT_EQ(count_assignments(500ms), 1);
+    accept_commit({protocol::kLoadClock, 0});
+    scheduler_->handle_durable_state(state_, now_);
+    EXPECT_GT(count_assignments(500ms), 0);
+  }
 }
 
 TEST_F(SchedulerTest, LoadersTakeTheLoadUnitsAndNoOthers) {

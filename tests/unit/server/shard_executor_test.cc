@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <random>
 
 #include "protocol/table_spec.h"
@@ -15,6 +16,7 @@ using testing::IsEmpty;
 
 constexpr uint32_t kSparseTable = 0;
 constexpr uint32_t kDenseTable = 1;
+constexpr uint32_t kCountTable = 2;
 // A step takes one compute task for each row.
 constexpr size_t kDimension = 20000;
 constexpr std::array<uint64_t, 3> kKeys = {1, 2, 3};
@@ -24,6 +26,7 @@ pb::JobSpec make_spec() {
   spec.set_shard_count(1);
   *spec.add_tables() = *protocol::parse_table_spec("sparse:float32:20000:add");
   *spec.add_tables() = *protocol::parse_table_spec("dense:float32:20000:adam:learning_rate=1");
+  *spec.add_tables() = *protocol::parse_table_spec("counts:float32:1:add");
   return spec;
 }
 
@@ -77,6 +80,37 @@ class ManualExecutor {
   void run_overtaking_read(
       const std::string& name, const std::function<void()>& on_sweep = [] {}) {
     executor_->run_overtaking_read(make_task(name, on_sweep, std::nullopt), 0);
+  }
+  // Each commit has enough keys that a read may follow it.
+  void queue_commits(protocol::LogIndex index, const std::function<void(int)>& on_commit) {
+    std::vector<uint64_t> keys(1000);
+    std::iota(keys.begin(), keys.end(), 0);
+    const std::vector<float> ones(keys.size(), 1);
+    const auto task = std::make_shared<CallbackTask>();
+    task->on_sweep = [on_commit,
+                      slice = protocol::decode_slices(
+                                  protocol::encode_slice(0, kCountTable, Operation::kUpdate, keys,
+                                                         std::as_bytes(std::span(ones))))
+                                  ->front()](table::Sweep& sweep) {
+      for (int commit = 0; commit < 3; ++commit) {
+        on_commit(commit);
+        sweep.add_update(slice, 0);
+      }
+    };
+    task->end_prefix = {index};
+    executor_->queue_task(task, 0);
+  }
+  // Appends the values of kKeys in kCountTable to counts.
+  void read_counts(std::vector<float>& counts) {
+    const base::Buffer reply(kKeys.size() * sizeof(float));
+    const auto task = std::make_shared<CallbackTask>();
+    task->on_sweep = [slice = make_slice(kCountTable, Operation::kRead),
+                      reply](table::Sweep& sweep) { sweep.add_read(slice, reply.data()); };
+    task->on_finish = [&counts, reply] {
+      std::copy_n(reinterpret_cast<const float*>(reply.data()), kKeys.size(),
+                  std::back_inserter(counts));
+    };
+    executor_->run_overtaking_read(task, 0);
   }
   protocol::LogIndex get_swept_index() const {
     return executor_->get_swept_prefix().value_or(AppliedPrefix()).index;
@@ -156,7 +190,7 @@ TEST(ShardExecutorTest, AnOvertakingReadWaitsOnlyForTheRunningTasks) {
   executor.queue_batch(1, [&] {
     executor.queue_batch(2);
     executor.run_overtaking_read("during");
-    EXPECT_EQ(executor.get_swept_index(), 1);
+    EXPECT_EQ(executor.get_swept_index(), 0);
   });
   executor.run_overtaking_read("before");
   EXPECT_THAT(executor.take_finished_names(), ElementsAre("before"));
@@ -165,6 +199,32 @@ TEST(ShardExecutorTest, AnOvertakingReadWaitsOnlyForTheRunningTasks) {
   executor.run_tasks(0);
   EXPECT_THAT(executor.take_finished_names(), ElementsAre("batch 1", "during", "batch 2"));
   EXPECT_EQ(executor.get_swept_index(), 2);
+}
+
+TEST(ShardExecutorTest, AnOvertakingReadRunsBetweenTwoCommitsOfABatch) {
+  ManualExecutor executor;
+  std::vector<float> counts;
+  executor.queue_commits(1, [&](int commit) {
+    EXPECT_EQ(counts.size(), commit * kKeys.size());
+    EXPECT_EQ(executor.get_swept_index(), 0);
+    executor.read_counts(counts);
+  });
+  executor.run_tasks(0);
+  EXPECT_THAT(counts, ElementsAre(1, 1, 1, 2, 2, 2, 3, 3, 3));
+  EXPECT_EQ(executor.get_swept_index(), 1);
+}
+
+TEST(ShardExecutorTest, NoReadInterruptsABatchWhileTablesAreDetached) {
+  ManualExecutor executor;
+  executor.queue_update(kDenseTable, 1);
+  executor.queue_step();
+  executor.run_tasks(0);
+  std::vector<float> counts;
+  executor.queue_commits(1, [&](int commit) {
+    if (commit == 0) executor.read_counts(counts);
+  });
+  executor.run_tasks(0);
+  EXPECT_THAT(counts, ElementsAre(3, 3, 3));
 }
 
 TEST(ShardExecutorTest, AnOvertakingReadReschedulesTheRunThatItHasDisplaced) {

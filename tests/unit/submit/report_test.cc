@@ -5,7 +5,7 @@
 #include "base/text_format.h"
 #include "client/job_status.h"
 #include "submit/evaluation/validation.h"
-#include "submit/planning/prepare_job.h"
+#include "submit/planning/job_settings.h"
 #include "submit/training/progress_display.h"
 
 namespace spotps::submit {
@@ -62,6 +62,22 @@ TEST(ProgressTest, CountsExamplesAndShowsTheWaitReason) {
             " 25% clock 5/10  2.00M examples  50.0k/s  loss 0.4500  8 workers  2m00s left");
   status.set_wait_reason("waiting for \033[2Jworker");
   EXPECT_EQ(format_progress(status), " 25% clock 5/10  8 workers  waiting for ?[2Jworker");
+}
+
+TEST(ProgressTest, CountsUnitsInACustomJob) {
+  pb::JobStatus status;
+  status.set_phase(pb::PHASE_RUNNING);
+  status.set_model("custom");
+  status.set_min_clock(9);
+  status.set_clock_count(10);
+  status.set_partition_count(4);
+  status.set_committed_unit_count(36);
+  status.set_estimated_example_count(1000);
+  status.mutable_totals()->set_example_count(450);
+  status.set_examples_per_second(25);
+  status.set_sustained_examples_per_second(25);
+  status.set_sustained_units_per_second(2);
+  EXPECT_EQ(format_progress(status), " 90% clock 9/10  450 examples  25/s  0 workers  2.0s left");
 }
 
 TEST(FormatTest, RoundsAtTheBoundariesOfUnits) {

@@ -1,0 +1,1 @@
+"""Reads the rows that earlier releases have stored for Dense."""

@@ -1,0 +1,115 @@
+#include "submit/preparation/input_copies.h"
+
+#include <google/protobuf/util/message_differencer.h>
+#include <spdlog/spdlog.h>
+
+#include <filesystem>
+
+#include "base/file_system.h"
+#include "base/ordered_tasks.h"
+#include "data/seekable_copy.h"
+#include "models/workload.h"
+#include "object_store/byte_source.h"
+#include "object_store/directory.h"
+#include "submit/evaluation/validation_copy.h"
+
+namespace spotps::submit {
+namespace {
+
+// A copy of click logs takes up to this many times the size of the compressed file.
+constexpr uint64_t kMaxSizeRatio = 2;
+
+std::string locate_copy(const std::string& directory, const pb::Manifest& manifest, int index) {
+  return object_store::join_location(directory, data::make_seekable_copy_name(manifest, index));
+}
+
+Status remove_copy(const std::filesystem::path& location) {
+  ASSIGN_OR_RETURN(const auto directory, object_store::open_directory(location.parent_path()));
+  return directory->remove_file(location.filename());
+}
+
+// Records the copies that exist, and returns the indexes of the other files.
+std::vector<int> record_copies(const std::string& directory, std::vector<int> indexes,
+                               pb::Manifest& manifest) {
+  const auto record_copy = [&](uint64_t task_index) {
+    pb::InputFile& file = *manifest.mutable_files(indexes[task_index]);
+    // The job may have been submitted with another --output.
+    Result<pb::InputFile> copy = data::find_seekable_copy(
+        file, file.has_seekable_copy() ? file.seekable_copy().location()
+                                       : locate_copy(directory, manifest, indexes[task_index]));
+    if (!copy.ok() && file.has_seekable_copy())
+      copy = data::find_seekable_copy(file, locate_copy(directory, manifest, indexes[task_index]));
+    file.clear_seekable_copy();
+    if (copy.ok()) *file.mutable_seekable_copy() = *std::move(copy);
+    return Status();
+  };
+  SPOTPS_CHECK(base::run_parallel_tasks(indexes.size(), base::kIoThreadCount, record_copy).ok());
+  std::erase_if(indexes, [&](int index) { return manifest.files(index).has_seekable_copy(); });
+  return indexes;
+}
+
+Status check_disk_space(const std::string& directory, uint64_t byte_count) {
+  base::FileSystem& file_system = base::get_posix_file_system();
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(const base::DiskSpace space, file_system.measure_disk_space(directory));
+  if (space.free_bytes >= byte_count) return {};
+  return make_error(ErrorCode::kIoError, "{} has {} MiB free; expected at least {} MiB", directory,
+                    space.free_bytes >> 20, byte_count >> 20);
+}
+
+Status write_copies(const SubmitterOptions& options, const std::string& directory,
+                    const std::vector<int>& indexes, const pb::Manifest& manifest) {
+  uint64_t byte_count = 0;
+  for (const int index : indexes) byte_count += manifest.files(index).byte_count();
+  const bool is_local = !object_store::is_url(directory);
+  if (is_local) RETURN_IF_ERROR(check_disk_space(directory, kMaxSizeRatio * byte_count));
+  spdlog::info(
+      "converting {} MiB of long compressed or multiline files to {}; a worker that can read them "
+      "there takes over a lost unit without decoding its file from the start",
+      byte_count >> 20, directory);
+  Status status = data::write_seekable_copies(manifest, indexes, directory, options.stop_token);
+  if (status.ok() || !is_local || options.stop_token.stop_requested()) return status;
+  // They may have filled the disk that the model needs.
+  for (const int index : indexes)
+    static_cast<void>(remove_copy(locate_copy(directory, manifest, index)));
+  return status;
+}
+
+}  // namespace
+
+Result<bool> add_input_copies(const SubmitterOptions& options, pb::Workload& workload) {
+  const std::vector<int> indexes =
+      data::list_files_to_copy(workload.manifest(), workload.layout().shuffle_block_size() > 0);
+  if (indexes.empty()) return false;
+  pb::Manifest manifest = workload.manifest();
+  const std::string directory = get_copy_directory(options);
+  if (const auto missing = record_copies(directory, indexes, manifest); !missing.empty()) {
+    const Status status = write_copies(options, directory, missing, manifest);
+    RETURN_IF_ERROR(options.check_interrupt());
+    if (!status.ok()) {
+      spdlog::warn(
+          "cannot convert the input: {}. Workers stream it instead, so a lost unit can wait for "
+          "over 10 s",
+          status.message());
+    }
+    // An empty copy tells the readers that the file needs seek points.
+    for (const int index : record_copies(directory, missing, manifest))
+      manifest.mutable_files(index)->mutable_seekable_copy()->Clear();
+  }
+  workload.mutable_manifest()->Swap(&manifest);
+  return !google::protobuf::util::MessageDifferencer::Equals(manifest, workload.manifest());
+}
+
+Status remove_input_copies(const pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
+  const auto& files = workload.manifest().files();
+  std::vector<std::string> locations;
+  for (const pb::InputFile& file : files) {
+    if (object_store::is_url(file.seekable_copy().location()))
+      locations.push_back(file.seekable_copy().location());
+  }
+  return base::run_parallel_tasks(locations.size(), base::kIoThreadCount,
+                                  [&](uint64_t index) { return remove_copy(locations[index]); });
+}
+
+}  // namespace spotps::submit
