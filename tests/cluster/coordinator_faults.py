@@ -9,6 +9,7 @@ import threading
 
 from coordinator_group import (ETCD_CLIENT_PORT_OFFSET, ETCD_PEER_PORT_OFFSET,
                                MEMBERSHIP_PORT_OFFSET, offset_address)
+from harness import wait_until
 
 LISTEN_PORT_OFFSET = 100
 
@@ -21,6 +22,13 @@ def read_values(group, index, prefix):
 
 def find_database(group, index):
     return max(group.data_directories[index].glob("etcd/member-*/member/snap/db"))
+
+
+def flush_database(group, index):
+    """Returns when a member's database file has every applied write, so that etcd restores no value
+    from its memory or its WAL."""
+    wait_until(lambda: group.run_etcdctl(index, "defrag", parse_reply=str) is not None,
+               f"member {index} has rewritten its database")
 
 
 def flip_bit(database_path, value, value_offset):

@@ -22,13 +22,13 @@ def offset_address(address, port_offset):
     return f"{host}:{int(port) + port_offset}"
 
 
-def run_etcdctl(endpoint, *arguments, timeout_seconds=5):
-    """Returns the JSON reply, or None if the command fails."""
+def run_etcdctl(endpoint, *arguments, timeout_seconds=5, parse_reply=json.loads):
+    """Returns the parsed reply, or None if the command fails."""
     result = subprocess.run(
         ["etcdctl", f"--endpoints={endpoint}", f"--command-timeout={timeout_seconds}s",
          f"--dial-timeout={timeout_seconds}s", "--write-out=json", *map(str, arguments)],
         capture_output=True, text=True, env={**os.environ, "ETCDCTL_API": "3"})
-    return json.loads(result.stdout) if result.returncode == 0 else None
+    return parse_reply(result.stdout) if result.returncode == 0 else None
 
 
 def find_recover_command(text):
@@ -104,6 +104,13 @@ class CoordinatorGroup:
             are_registered = values >= {f"voter {member_id}" for member_id in voters.values()}
             return voters if sorted(voters) == sorted(indexes) and are_registered else None
         return wait_until(find_voters, f"members {indexes} vote")
+
+    def wait_for_voter_files(self):
+        """Waits until each coordinator has also recorded on its disk that its member votes."""
+        self.wait_for_voters()
+        for directory in self.data_directories:
+            voter_path = max(directory.glob("etcd/member-*")) / "voter"
+            wait_until(voter_path.exists, f"{voter_path} exists")
 
     def get_cluster_id(self, index):
         """Returns the ID that etcd had at the first start. Each recovery stores it in a key."""

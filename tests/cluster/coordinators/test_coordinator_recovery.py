@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from coordinator_faults import DelayingProxy, LISTEN_PORT_OFFSET, find_database, flip_bit, \
-    read_values
+from coordinator_faults import (DelayingProxy, LISTEN_PORT_OFFSET, find_database, flip_bit,
+                                flush_database, read_values)
 from coordinator_group import SEED_KEY, CoordinatorGroup, offset_address, run_etcdctl
 from harness import (allocate_loopback_host, get_status, is_running, pause_processes, run_spotps,
                      wait_until)
@@ -119,9 +119,9 @@ def test_replaced_machine_does_not_remove_its_replacement(group, start_spotps, t
     assert group.wait_for_voters() == member_ids
 
 
-def damage_stored_value(group, start_spotps, tmp_path, index, prefix):
-    """Submits a job, pauses the coordinators, and flips a bit in one member's first value below
-    prefix. Returns the intact values."""
+def prepare_stored_value(group, start_spotps, tmp_path, index, prefix):
+    """Submits a job and pauses the coordinators. Returns the first value below prefix, which is
+    then in one member's database file."""
     submitter = start_spotps("submit", "--coordinators", group.address_list,
                              *make_job_arguments(5), "--output", tmp_path / "out")
     wait_until(lambda: (get_status(group.address_list) or {}).get("phase") == "running")
@@ -131,20 +131,20 @@ def damage_stored_value(group, start_spotps, tmp_path, index, prefix):
     group.kill(active_index)  # The next term's record is a batch after the base state.
     group.write_keys((active_index + 1) % 3)
     group.start(active_index)
-    group.wait_for_voters()
+    group.wait_for_voter_files()
     wait_until(lambda: (get_status(group.address_list) or {}).get("term", 0) > term)
     pause_processes([process.pid for process in group.processes])
     group.write_keys(index)  # No other log is then fresher.
-    value = read_values(group, index, prefix)[0]
-    wait_until(lambda: flip_bit(find_database(group, index), value, len(value) // 2))
-    return value
+    flush_database(group, index)
+    return read_values(group, index, prefix)[0]
 
 
 @pytest.mark.parametrize("prefix", ["spotps/log/", "spotps/base"])
 def test_damaged_database_is_not_the_seed(group, start_spotps, tmp_path, prefix):
     start_and_write(group)
-    value = damage_stored_value(group, start_spotps, tmp_path, 0, prefix)
+    value = prepare_stored_value(group, start_spotps, tmp_path, 0, prefix)
     group.kill(0, 1, 2)
+    assert flip_bit(find_database(group, 0), value, len(value) // 2)
     group.start(0, 1, 2)
     assert wait_until(lambda: read_values(group, 1, prefix))[0] == value
     group.check_keys()
@@ -183,7 +183,9 @@ def test_stale_log_does_not_replace_two_damaged_logs(group, erases_disks):
 def test_member_with_a_damaged_database_is_replaced_when_another_joins(group, start_spotps,
                                                                        tmp_path):
     start_and_write(group)
-    value = damage_stored_value(group, start_spotps, tmp_path, 0, "spotps/base")
+    value = prepare_stored_value(group, start_spotps, tmp_path, 0, "spotps/base")
+    assert flip_bit(find_database(group, 0), value, len(value) // 2)
+    assert read_values(group, 0, "spotps/base") != [value]
     for process in group.processes:
         process.send_signal(signal.SIGCONT)
     group.kill(1)
