@@ -1,6 +1,10 @@
 #include "models/dcn/onednn_library.h"
 
 #include <dlfcn.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
 
 namespace spotps::models::dcn {
 namespace {
@@ -32,10 +36,29 @@ const Result<OnednnLibrary>& get_library() {
   return library;
 }
 
+// Returns the previous mask. pthread_sigmask would leave glibc's own signals unblocked, such as the
+// one that setuid sends to every thread.
+uint64_t exchange_signal_mask(uint64_t mask) {
+  uint64_t previous_mask = 0;
+  SPOTPS_CHECK(::syscall(SYS_rt_sigprocmask, SIG_SETMASK, &mask, &previous_mask, sizeof mask) == 0);
+  return previous_mask;
+}
+
 }  // namespace
 
 Status load_onednn() { return get_library().status(); }
 
 const OnednnLibrary& get_onednn() { return *get_library(); }
+
+SerialOnednnScope::SerialOnednnScope()
+    : thread_count_(get_onednn().omp_get_max_threads()),
+      signal_mask_(exchange_signal_mask(~uint64_t{0})) {
+  get_onednn().omp_set_num_threads(1);
+}
+
+SerialOnednnScope::~SerialOnednnScope() {
+  get_onednn().omp_set_num_threads(thread_count_);
+  exchange_signal_mask(signal_mask_);
+}
 
 }  // namespace spotps::models::dcn

@@ -2,6 +2,8 @@
 
 #include <dnnl.h>
 
+#include <cstdint>
+
 #include "base/errors.h"
 
 namespace spotps::models::dcn {
@@ -52,19 +54,24 @@ Status load_onednn();
 // Requires that load_onednn has succeeded.
 const OnednnLibrary& get_onednn();
 
+// Every computation of oneDNN must run in such a scope.
+//
 // While it exists, oneDNN computes this thread's calls on this thread alone. The process's other
 // users of OpenMP keep their setting.
+//
+// The thread also receives no signal. oneDNN's AVX2 and AVX-512 sgemm kernels point the stack
+// pointer at a heap buffer, so a signal frame would overwrite the memory below that buffer. An
+// alternate signal stack would not protect against the handlers of a program that embeds Predictor.
 class SerialOnednnScope {
  public:
-  SerialOnednnScope() : thread_count_(get_onednn().omp_get_max_threads()) {
-    get_onednn().omp_set_num_threads(1);
-  }
+  SerialOnednnScope();
   SerialOnednnScope(const SerialOnednnScope&) = delete;
   SerialOnednnScope& operator=(const SerialOnednnScope&) = delete;
-  ~SerialOnednnScope() { get_onednn().omp_set_num_threads(thread_count_); }
+  ~SerialOnednnScope();
 
  private:
-  int thread_count_;
+  const int thread_count_;
+  const uint64_t signal_mask_;
 };
 
 }  // namespace spotps::models::dcn
