@@ -23,6 +23,8 @@ Loopback traffic does not leave the machine. TLS keeps other local users out, an
 every pull and stage. A tiny job took 1.4 to 2.0 s with it and 0.7 to 1.3 s without (10 runs each, on
 a loaded machine).
 
+Since 0.6.0 the default keeps other users out too, without TLS; see [the owner of a local cluster](local-cluster-owner.md).
+
 ## Found by the tests
 
 `spotps status` with a worker's credentials retried for 5 s and reported only a closed connection.

@@ -20,6 +20,8 @@ worker would grow with every replacement.
 
 ## Properties of cpp-httplib 0.11 that mattered
 
+The server has since moved to Asio; see [dashboard-buffers-unlimited-headers](bugs/dashboard-buffers-unlimited-headers.md).
+
 | Property | Consequence | Handling |
 |---|---|---|
 | It queues accepted connections without a limit | Idle connections could use up descriptors | Accepting stops at 64 |

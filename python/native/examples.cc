@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/temporary_directory.h"
 #include "binding_support.h"
 #include "data/example_reader.h"
 #include "data/features/label_columns.h"
@@ -23,8 +24,10 @@ using namespace py::literals;
 // Reads an input from start to end, outside a job.
 class InputReader {
  public:
-  InputReader(pb::Manifest manifest, uint32_t field_count)
-      : manifest_(std::move(manifest)),
+  InputReader(std::unique_ptr<base::TemporaryDirectory> temporary_directory, pb::Manifest manifest,
+              uint32_t field_count)
+      : temporary_directory_(std::move(temporary_directory)),
+        manifest_(std::move(manifest)),
         reader_(data::make_example_reader(manifest_, {.includes_fields = true})),
         builder_(models::make_empty_examples(manifest_.schema(), field_count)) {
     const data::PositionRange range = {0, manifest_.position_count()};
@@ -34,7 +37,6 @@ class InputReader {
   // stored_model may be null. schema_json holds the column options, as a pb::InputSchema.
   static Result<std::unique_ptr<InputReader>> open(const std::vector<std::string>& locations,
                                                    const models::StoredModel* stored_model,
-                                                   const std::string& scratch_directory,
                                                    bool has_labels,
                                                    const std::string& schema_json) {
     pb::InputSchema schema;
@@ -47,13 +49,17 @@ class InputReader {
                                          ? stored_model->get_metadata()
                                          : pb::ModelMetadata::default_instance();
     schema.set_has_real_labels(!has_labels && models::find_label_type(model) == pb::LABEL_REAL);
-    const auto make_manifest = [&](pb::LabelType label_type) {
-      return models::make_model_manifest(model.input_schema(),
-                                         {.locations = locations,
-                                          .schema = schema,
-                                          .label_type = label_type,
-                                          .uses_field_indexes = true},
-                                         scratch_directory);
+    auto temporary_directory = std::make_unique<base::TemporaryDirectory>();
+    const auto make_manifest = [&](pb::LabelType label_type) -> Result<pb::Manifest> {
+      Result<pb::Manifest> manifest =
+          models::make_model_manifest(model.input_schema(),
+                                      {.locations = locations,
+                                       .schema = schema,
+                                       .label_type = label_type,
+                                       .uses_field_indexes = true},
+                                      temporary_directory->get_scratch_path());
+      RETURN_IF_ERROR(temporary_directory->explain_error(manifest.status()));
+      return manifest;
     };
     const std::optional<pb::LabelType> label_type =
         has_labels ? models::find_label_type(model) : pb::LABEL_IGNORED;
@@ -64,7 +70,8 @@ class InputReader {
                         .check_input(model.model_settings(), manifest));
     ASSIGN_OR_RETURN(uint32_t field_count, models::get_field_count(manifest));
     field_count = std::max(field_count, model.model_settings().field_count());
-    return std::make_unique<InputReader>(std::move(manifest), field_count);
+    return std::make_unique<InputReader>(std::move(temporary_directory), std::move(manifest),
+                                         field_count);
   }
 
   // Returns about row_count rows, or nullptr at the end.
@@ -82,6 +89,7 @@ class InputReader {
   }
 
  private:
+  const std::unique_ptr<base::TemporaryDirectory> temporary_directory_;
   const pb::Manifest manifest_;
   std::unique_ptr<data::ExampleReader> reader_;
   models::ExamplesBuilder builder_;
@@ -184,15 +192,12 @@ void bind_examples(py::module_& module) {
       .def("sum_gradients_by_key", &compute_product<models::sum_gradients_by_key>, "dimension"_a,
            "input"_a, "output"_a.noconvert());
   py::class_<InputReader>(module, "InputReader")
-      .def(
-          py::init([](const std::vector<std::string>& locations,
-                      const models::StoredModel* stored_model, const std::string& scratch_directory,
-                      bool has_labels, const std::string& schema_json) {
-            return unwrap_result(call_without_gil([&] {
-              return InputReader::open(locations, stored_model, scratch_directory, has_labels,
-                                       schema_json);
-            }));
-          }))
+      .def(py::init([](const std::vector<std::string>& locations,
+                       const models::StoredModel* stored_model, bool has_labels,
+                       const std::string& schema_json) {
+        return unwrap_result(call_without_gil(
+            [&] { return InputReader::open(locations, stored_model, has_labels, schema_json); }));
+      }))
       .def("read_examples", [](InputReader& reader, uint32_t row_count) {
         return unwrap_result(call_without_gil([&] { return reader.read_examples(row_count); }));
       });

@@ -68,8 +68,8 @@ class StoredModel:
 
 
 class InputReader:
-    def __init__(self, locations: list[str], model: StoredModel | None, scratch_directory: str,
-                 has_labels: bool, schema_json: str) -> None: ...
+    def __init__(self, locations: list[str], model: StoredModel | None, has_labels: bool,
+                 schema_json: str) -> None: ...
 
     def read_examples(self, row_count: int) -> Examples | None: ...
 

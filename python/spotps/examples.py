@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import json
 import os
-import tempfile
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple, Union
@@ -175,10 +174,8 @@ def read_examples(data: Locations, model: Model | None = None, *, row_count: int
         "list_columns": list_names(list_columns), "list_separator": list_separator,
         "row_start": "ROW_START_FEATURE" if unlabeled else "ROW_START_UNDECLARED",
         "crosses": [{"columns": list_names(cross)} for cross in crosses]}
-    with tempfile.TemporaryDirectory(prefix="spotps-") as scratch_directory:
-        reader = _native.InputReader(list_locations(data), model._stored_model if model else None,
-                                     scratch_directory, has_labels and not unlabeled,
-                                     json.dumps(schema))
-        while (native_examples := reader.read_examples(row_count)) is not None:
-            if native_examples.get_row_count() > 0:
-                yield Examples(native_examples)
+    reader = _native.InputReader(list_locations(data), model._stored_model if model else None,
+                                 has_labels and not unlabeled, json.dumps(schema))
+    while (native_examples := reader.read_examples(row_count)) is not None:
+        if native_examples.get_row_count() > 0:
+            yield Examples(native_examples)

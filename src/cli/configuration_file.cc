@@ -1,5 +1,7 @@
 #include "cli/configuration_file.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <asio/ip/host_name.hpp>
 #include <sstream>
@@ -179,6 +181,18 @@ void separate_empty_values(const CLI::App& command, std::vector<std::string>& ar
   }
 }
 
+// Removes the password and query of each URL among arguments from text.
+std::string redact_arguments(const std::string& text, const std::vector<std::string>& arguments) {
+  std::vector<std::pair<std::string, std::string>> replacements;
+  for (const std::string& argument : arguments) {
+    const std::string value =
+        argument.starts_with('-') ? argument.substr(argument.find('=') + 1) : argument;
+    std::string redacted_value = object_store::redact_location(value);
+    if (redacted_value != value) replacements.emplace_back(value, std::move(redacted_value));
+  }
+  return absl::StrReplaceAll(text, replacements);
+}
+
 }  // namespace
 
 int run_command_line(CLI::App& app, int argc, char** argv) {
@@ -200,20 +214,25 @@ int run_command_line(CLI::App& app, int argc, char** argv) {
   }
   const Result<std::vector<Entry>> entries = select_entries(app, arguments);
   if (!entries.ok()) {
-    base::print_diagnostic("spotps: error: {}\n", entries.status().message());
+    base::print_diagnostic("spotps: error: {}\n",
+                           redact_arguments(entries.status().message(), arguments));
     return 1;
   }
   for (const Entry& entry : *entries) arguments.push_back(entry.option + "=" + entry.value);
   std::ranges::reverse(arguments);  // The order that CLI11 expects.
   try {
-    app.parse(arguments);
+    app.parse(std::vector(arguments));
     return 0;
   } catch (const CLI::ParseError& error) {
     for (const Entry& entry : *entries) {
       if (std::string_view(error.what()).find(entry.option) == std::string_view::npos) continue;
-      base::print_diagnostic("{}: {} is \"{}\"\n", entry.location, entry.option, entry.value);
+      base::print_diagnostic("{}: {} is \"{}\"\n", entry.location, entry.option,
+                             object_store::redact_location(entry.value));
     }
-    return app.exit(error);
+    std::ostringstream message;
+    const int exit_status = app.exit(error, std::cout, message);
+    base::print_diagnostic("{}", redact_arguments(message.str(), arguments));
+    return exit_status;
   }
 }
 

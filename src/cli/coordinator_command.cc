@@ -42,6 +42,7 @@ struct CoordinatorArguments {
   std::string etcd_data_directory;
   int etcd_election_timeout_ms = 500;
   int etcd_restart_delay_ms = 0;
+  std::string etcd_authority_directory;
   std::string etcd_endpoints;
   std::string etcd_credentials_directory;
   std::string etcd_key_prefix = coordinator::CoordinatorOptions().key_prefix;
@@ -151,10 +152,13 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
   options.is_log_upgraded = std::bind_front(coordinator::has_cluster_id, keys);
   options.commit_legacy_log = commit_legacy_log;
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
-  if (!arguments.connection.credentials_directory.empty()) {
+  const std::string& authority_directory = arguments.etcd_authority_directory.empty()
+                                               ? arguments.connection.credentials_directory
+                                               : arguments.etcd_authority_directory;
+  if (!authority_directory.empty()) {
     options.security.credentials_directory =
         arguments.data_directory + etcd::kEtcdCredentialsDirectory;
-    RETURN_IF_ERROR(net::issue_etcd_credentials(arguments.connection.credentials_directory,
+    RETURN_IF_ERROR(net::issue_etcd_credentials(authority_directory,
                                                 {net::parse_address(options.address)->host},
                                                 options.security.credentials_directory));
   }
@@ -252,6 +256,8 @@ void add_etcd_options(CLI::App& command, CoordinatorArguments& arguments) {
                   "Delay before an etcd member that died is replaced; -1 for never")
       ->capture_default_str()
       ->group(kOwnGroup);
+  // For `train`: etcd cannot check its clients' users, so it has TLS even if the nodes have none.
+  command.add_option("--etcd-authority", arguments.etcd_authority_directory)->group("");
   constexpr const char* kExistingGroup = "An existing etcd";
   auto* endpoints = command
                         .add_option("--etcd-endpoints", arguments.etcd_endpoints,

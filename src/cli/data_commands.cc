@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "base/file_system.h"
+#include "base/temporary_directory.h"
 #include "base/text_format.h"
 #include "cli/command.h"
 #include "cli/input_options.h"
@@ -92,15 +92,14 @@ Result<data::RowCounts> convert_to_path(const ConvertOptions& options,
 
 Status run_convert(const ConvertOptions& options) {
   RETURN_IF_ERROR(check_output_is_not_input(options));
-  const std::string scratch_directory =
-      std::filesystem::path(options.output_path)
-          .replace_filename(fmt::format(".convert.{}.tmp", ::getpid()));
-  const Result<data::RowCounts> counts = convert_to_path(options, scratch_directory);
-  Status removal_status = base::get_posix_file_system().remove_path(scratch_directory);
-  RETURN_IF_ERROR(counts.status());
+  const base::TemporaryDirectory temporary_directory(
+      std::filesystem::path(options.output_path).replace_filename(".convert."));
+  const Result<data::RowCounts> counts =
+      convert_to_path(options, temporary_directory.get_scratch_path());
+  RETURN_IF_ERROR(temporary_directory.explain_error(counts.status()));
   base::print_diagnostic("wrote {} rows to {}; skipped {} malformed rows\n", counts->row_count,
                          options.output_path, counts->bad_row_count);
-  return removal_status;
+  return {};
 }
 
 }  // namespace

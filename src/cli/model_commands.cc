@@ -1,11 +1,8 @@
-#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <optional>
 
-#include "base/environment.h"
-#include "base/file_system.h"
-#include "base/random.h"
+#include "base/temporary_directory.h"
 #include "cli/command.h"
 #include "cli/fleet_prediction.h"
 #include "cli/input_options.h"
@@ -39,12 +36,6 @@ void add_model_option(CLI::App& command, std::string& model_directory) {
       ->required();
 }
 
-// Returns an unpredictable path in $TMPDIR.
-std::string make_scratch_path() {
-  return fmt::format("{}/spotps-predict-{:016x}", base::get_environment_value({"TMPDIR"}, "/tmp"),
-                     base::generate_system_random());
-}
-
 using ScoreFunction = absl::FunctionRef<Status(const pb::ModelMetadata&, const models::ModelScorer&,
                                                const pb::Manifest&)>;
 
@@ -68,10 +59,7 @@ Status score_files(const ScoringOptions& options, ScoreFunction score_rows) {
                    models::StoredModel::open(options.model_directory));
   const pb::ModelMetadata& metadata = model.get_metadata();
   RETURN_IF_ERROR(models::check_predictive(metadata));
-  const std::string scratch_directory = make_scratch_path();
-  const absl::Cleanup remove_scratch_directory = [&] {
-    static_cast<void>(base::get_posix_file_system().remove_path(scratch_directory));
-  };
+  const base::TemporaryDirectory temporary_directory;
   const models::ModelScorer scorer(model);
   const models::Model& kind = models::get_model(metadata.model_settings().kind());
   data::InputOptions input = options.input;
@@ -83,9 +71,10 @@ Status score_files(const ScoringOptions& options, ScoreFunction score_rows) {
     input.label_type = kind.get_label_type();
     RETURN_IF_ERROR(check_evaluation_rate(metadata.input_schema(), input.schema));
   }
-  ASSIGN_OR_RETURN(const pb::Manifest manifest,
-                   models::make_model_manifest(metadata.input_schema(), input, scratch_directory));
-  return score_rows(metadata, scorer, manifest);
+  const Result<pb::Manifest> manifest = models::make_model_manifest(
+      metadata.input_schema(), input, temporary_directory.get_scratch_path());
+  RETURN_IF_ERROR(temporary_directory.explain_error(manifest.status()));
+  return score_rows(metadata, scorer, *manifest);
 }
 
 Status score_input(ScoringOptions options, ScoreFunction score_rows) {

@@ -12,6 +12,7 @@
 #include "cli/launcher/train_state.h"
 #include "cli/outage_option.h"
 #include "cli/submitter_options.h"
+#include "net/socket_owner.h"
 #include "object_store/retry_policy.h"
 #include "protocol/job_state.h"
 #include "submit/job_errors.h"
@@ -45,6 +46,14 @@ Status validate_arguments(const TrainArguments& arguments) {
                       arguments.launch.zone_count, arguments.job.server_count);
   }
   return validate_dashboard_address(arguments.dashboard_address);
+}
+
+void exclude_other_users(LaunchOptions& launch) {
+  if (launch.uses_tls) return;
+  if (const Status status = net::restrict_peers_to_owner(); !status.ok()) {
+    spdlog::warn("using --tls to keep other users out: {}", status.message());
+    launch.uses_tls = true;
+  }
 }
 
 Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
@@ -86,6 +95,7 @@ Status run_on_local_cluster(TrainArguments& arguments, TrainState& state) {
 
 Status run_train(TrainArguments& arguments) {
   RETURN_IF_ERROR(validate_arguments(arguments));
+  exclude_other_users(arguments.launch);
   std::error_code error;
   submit::SubmitterOptions& run = arguments.run;
   object_store::set_outage_timeout(std::chrono::milliseconds(arguments.launch.outage_timeout_ms));
@@ -148,7 +158,7 @@ void add_train_command(CLI::App& app) {
       ->check(CLI::Range(1U, protocol::kMaxServerCount))
       ->group(kGroup);
   // Off by default: loopback traffic does not leave the machine, and TLS costs throughput. Turn it
-  // on where other users of the machine must be kept out. See journal/credentials.md.
+  // on if workers run as another user. See journal/credentials.md.
   command.add_flag("--tls", launch.uses_tls, "Require mutual TLS, with new credentials")
       ->group(kGroup);
   set_command_action(command, [arguments] {

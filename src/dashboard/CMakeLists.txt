@@ -1,6 +1,7 @@
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
-spotps_add_library(dashboard spotps_client PkgConfig::httplib PkgConfig::prometheus)
+spotps_add_library(dashboard spotps_client PkgConfig::prometheus)
+# As in src/net/CMakeLists.txt.
+target_compile_definitions(spotps_dashboard PRIVATE ASIO_HAS_STD_ALIGNED_ALLOC=1)
 
 # The assets are embedded in the binary.
 foreach(name index.html dashboard.css dashboard.js)

@@ -1,38 +1,36 @@
 #include "dashboard/http_server.h"
 
-#include <httplib.h>
+#include <fcntl.h>
 #include <netinet/tcp.h>
 
-#include <semaphore>
+#include <asio/ip/tcp.hpp>
+#include <asio/read.hpp>
+#include <asio/read_until.hpp>
+#include <asio/ssl/stream.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/write.hpp>
+#include <deque>
+#include <optional>
+#include <thread>
 
+#include "dashboard/http_request.h"
+#include "net/socket_owner.h"
 #include "net/tls_context.h"
 
 namespace spotps::dashboard {
 namespace {
 
-constexpr int kMaxConnectionCount = 64;
-constexpr time_t kTimeoutSeconds = 2;
+using asio::ip::tcp;
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxConnectionCount = 64;
+constexpr size_t kMaxRequestBytes = 64 << 10;
+constexpr auto kRequestTimeout = 10s;  // Includes the handshake.
+constexpr auto kResponseTimeout = 60s;
+constexpr auto kAcceptRetryDelay = 10ms;
+// A younger connection is not closed to make room for another.
+constexpr auto kMinConnectionAge = 1s;
 constexpr int kDeferredAcceptSeconds = 24 * 3600;
-
-// Stops accepting at kMaxConnectionCount, so that idle connections wait in the kernel's backlog.
-// Each connection has its own thread, so that idle ones time out concurrently.
-class BoundedThreadPool final : public httplib::TaskQueue {
- public:
-  // The result is void in older releases of httplib, and bool in newer ones.
-  auto enqueue(std::function<void()> task)
-      -> decltype(std::declval<TaskQueue&>().enqueue({})) override {
-    free_slots_.acquire();
-    return pool_.enqueue([this, task = std::move(task)] {
-      task();
-      free_slots_.release();
-    });
-  }
-  void shutdown() override { pool_.shutdown(); }
-
- private:
-  std::counting_semaphore<> free_slots_{kMaxConnectionCount};
-  httplib::ThreadPool pool_{kMaxConnectionCount};
-};
 
 int verify_reader(int is_chain_valid, X509_STORE_CTX* chain) {
   if (is_chain_valid == 0 || X509_STORE_CTX_get_error_depth(chain) > 0) return is_chain_valid;
@@ -42,115 +40,166 @@ int verify_reader(int is_chain_valid, X509_STORE_CTX* chain) {
   return 0;
 }
 
-Result<std::unique_ptr<httplib::Server>> make_tls_server(const std::string& credentials_directory) {
-  ASSIGN_OR_RETURN(const auto context, net::make_tls_context(credentials_directory));
-  SSL_CTX* const source = context->native_handle();
-  auto server = std::make_unique<httplib::SSLServer>([source](SSL_CTX& target) {
-    SSL_CTX_set1_cert_store(&target, SSL_CTX_get_cert_store(source));
-    SSL_CTX_set_verify(&target, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_reader);
-    SSL_CTX_set_session_cache_mode(&target, SSL_SESS_CACHE_OFF);
-    return SSL_CTX_set_min_proto_version(&target, TLS1_3_VERSION) == 1 &&
-           SSL_CTX_set_num_tickets(&target, 0) == 1 &&
-           SSL_CTX_use_certificate(&target, SSL_CTX_get0_certificate(source)) == 1 &&
-           SSL_CTX_use_PrivateKey(&target, SSL_CTX_get0_privatekey(source)) == 1;
-  });
-  if (server->is_valid()) return server;
-  return make_error(ErrorCode::kInvalidArgument, "cannot use the credentials in {}",
-                    credentials_directory);
-}
-
-// A web page can make its own host name resolve to loopback (DNS rebinding), but its requests still
-// carry that name.
-bool has_loopback_host(const httplib::Request& request) {
-  const std::string host = request.get_header_value("Host");
-  const auto address = net::parse_address(
-      host.ends_with(']') || host.find(':') == std::string::npos ? host + ":80" : host);
-  return address.ok() && net::is_loopback_host(address->host);
-}
-
-HttpResponse route_request(const HttpRoutes& routes, const httplib::Request& request) {
-  if (request.ssl == nullptr && !has_loopback_host(request)) {
-    return {403, "text/plain", "the Host header must be localhost or a loopback address\n"};
+// One request and its response. The pending operation on the socket owns the connection.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  // tls_context is null for plaintext.
+  Connection(tcp::socket socket, asio::ssl::context* tls_context, const HttpRoutes& routes)
+      : socket_(std::move(socket)), timer_(socket_.get_executor()), routes_(routes) {
+    if (tls_context != nullptr) tls_stream_.emplace(socket_, *tls_context);
   }
-  if (request.method != "GET" && request.method != "HEAD") {
-    return {405, "text/plain", "the dashboard is read-only\n"};
-  }
-  const auto route = routes.find(request.path);
-  return route == routes.end() ? HttpResponse{404, "text/plain", "no such path\n"}
-                               : route->second();
-}
 
-void configure_server(const HttpRoutes& routes, httplib::Server& server) {
-  server.new_task_queue = [] { return new BoundedThreadPool; };
-  server.set_tcp_nodelay(true).set_keep_alive_max_count(1).set_keep_alive_timeout(1);
-  server.set_read_timeout(kTimeoutSeconds).set_write_timeout(kTimeoutSeconds);
-  server.set_default_headers(
-      {{"Cache-Control", "no-store"},
-       {"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
-       {"X-Content-Type-Options", "nosniff"}});
-  // Routing here answers before a request's body is read.
-  server.set_pre_routing_handler(
-      [&routes](const httplib::Request& request, httplib::Response& response) {
-        const HttpResponse content = route_request(routes, request);
-        response.status = content.status_code;
-        // With a charset the library does not compress, which at its Brotli level takes 100 ms or
-        // more.
-        response.set_content(content.body, content.content_type + "; charset=utf-8");
-        return httplib::Server::HandlerResponse::Handled;
-      });
-}
-
-Result<uint16_t> bind_server(const net::Address& address, httplib::Server& server) {
-  const auto listening_socket = std::make_shared<int>(-1);
-  // The library's default, SO_REUSEPORT, would let two processes share a port.
-  server.set_socket_options([listening_socket](int socket) {
-    const int enabled = 1;
-    ::setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-    // A connection that has sent nothing stays in the kernel, and occupies no thread.
-    ::setsockopt(socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferredAcceptSeconds,
-                 sizeof kDeferredAcceptSeconds);
-    *listening_socket = socket;
-  });
-  int port = address.port == 0 ? server.bind_to_any_port(address.host) : -1;
-  if (address.port != 0 && server.bind_to_port(address.host, address.port)) port = address.port;
-  // The library's backlog is 5.
-  if (port < 0 || ::listen(*listening_socket, SOMAXCONN) != 0) {
-    return make_errno_error("listen on", net::format_address(address));
+  void start() {
+    set_timeout(kRequestTimeout);
+    if (!tls_stream_) return read_request(socket_);
+    tls_stream_->async_handshake(asio::ssl::stream_base::server,
+                                 [this, self = shared_from_this()](asio::error_code error) {
+                                   error ? discard_input() : read_request(*tls_stream_);
+                                 });
   }
-  return static_cast<uint16_t>(port);
-}
+
+  void close() {
+    asio::error_code error;
+    socket_.close(error);
+  }
+
+  auto get_age() const { return std::chrono::steady_clock::now() - accept_time_; }
+
+ private:
+  void set_timeout(std::chrono::seconds timeout) {
+    timer_.expires_after(timeout);
+    timer_.async_wait([weak_self = weak_from_this()](asio::error_code error) {
+      if (const auto self = weak_self.lock(); self && !error) self->close();
+    });
+  }
+
+  template <typename Stream>
+  void read_request(Stream& stream) {
+    asio::async_read_until(
+        stream, asio::dynamic_buffer(input_, kMaxRequestBytes), "\r\n\r\n",
+        [this, self = shared_from_this(), &stream](asio::error_code error, size_t head_size) {
+          if (error && error != asio::error::not_found) return;
+          response_ = error ? format_refusal(431, fmt::format("the request exceeds {} bytes",
+                                                              kMaxRequestBytes))
+                            : make_response(std::string_view(input_).substr(0, head_size));
+          set_timeout(kResponseTimeout);
+          asio::async_write(stream, asio::buffer(response_),
+                            [this, self](asio::error_code, size_t) { finish_response(); });
+        });
+  }
+
+  std::string make_response(std::string_view head) {
+    if (!tls_stream_ && !net::check_client_owner(socket_.native_handle()).ok()) {
+      return format_refusal(403, "the job belongs to another user");
+    }
+    return answer_request(routes_, head, tls_stream_.has_value());
+  }
+
+  void finish_response() {
+    if (!tls_stream_) return discard_input();
+    tls_stream_->async_shutdown([this, self = shared_from_this()](auto) { discard_input(); });
+  }
+
+  // Closing with unread input would send a reset, which can destroy the response or the alert.
+  void discard_input() {
+    ::shutdown(socket_.native_handle(), SHUT_WR);
+    input_.clear();
+    asio::async_read(socket_, asio::dynamic_buffer(input_, kMaxRequestBytes),
+                     [self = shared_from_this()](asio::error_code, size_t) {});
+  }
+
+  tcp::socket socket_;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls_stream_;
+  asio::steady_timer timer_;
+  const HttpRoutes& routes_;
+  const std::chrono::steady_clock::time_point accept_time_ = std::chrono::steady_clock::now();
+  std::string input_;
+  std::string response_;
+};
 
 }  // namespace
 
+class HttpServer::Listener {
+ public:
+  Listener(std::shared_ptr<asio::ssl::context> tls_context, HttpRoutes routes)
+      : tls_context_(std::move(tls_context)), routes_(std::move(routes)) {}
+
+  ~Listener() { io_context_.stop(); }
+
+  Result<uint16_t> listen(const net::Address& address) {
+    try {
+      const auto endpoints =
+          tcp::resolver(io_context_)
+              .resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service);
+      acceptor_ = tcp::acceptor(io_context_, endpoints.begin()->endpoint());
+    } catch (const asio::system_error& error) {
+      return make_error(ErrorCode::kIoError, "cannot listen on {}: {}",
+                        net::format_address(address), error.code().message());
+    }
+    ::fcntl(acceptor_.native_handle(), F_SETFD, FD_CLOEXEC);
+    // A connection that has sent nothing stays in the kernel.
+    ::setsockopt(acceptor_.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferredAcceptSeconds,
+                 sizeof kDeferredAcceptSeconds);
+    acceptor_.set_option(tcp::no_delay(true));
+    const uint16_t port = acceptor_.local_endpoint().port();
+    accept_connection();
+    thread_ = std::jthread([this] { io_context_.run(); });
+    return port;
+  }
+
+ private:
+  void accept_connection() {
+    std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
+    if (connections_.size() >= kMaxConnectionCount) {
+      const std::shared_ptr<Connection> oldest = connections_.front().lock();
+      if (oldest->get_age() < kMinConnectionAge) return retry_accept();
+      oldest->close();
+      connections_.pop_front();
+    }
+    acceptor_.async_accept([this](asio::error_code error, tcp::socket socket) {
+      if (error) return retry_accept();
+      ::fcntl(socket.native_handle(), F_SETFD, FD_CLOEXEC);
+      const auto connection =
+          std::make_shared<Connection>(std::move(socket), tls_context_.get(), routes_);
+      connections_.push_back(connection);
+      connection->start();
+      accept_connection();
+    });
+  }
+
+  void retry_accept() {
+    retry_timer_.expires_after(kAcceptRetryDelay);
+    retry_timer_.async_wait([this](asio::error_code) { accept_connection(); });
+  }
+
+  const std::shared_ptr<asio::ssl::context> tls_context_;
+  const HttpRoutes routes_;
+  asio::io_context io_context_;
+  tcp::acceptor acceptor_{io_context_};
+  asio::steady_timer retry_timer_{io_context_};
+  std::deque<std::weak_ptr<Connection>> connections_;  // In the order of acceptance.
+  std::jthread thread_;
+};
+
 HttpServer::HttpServer() = default;
 
-HttpServer::~HttpServer() {
-  if (!listener_.valid()) return;
-  // stop has no effect until the listener has started.
-  while (!server_->is_running()) {
-    if (listener_.wait_for(std::chrono::milliseconds(1)) == std::future_status::ready) return;
-  }
-  server_->stop();
-  listener_.wait();
-}
+HttpServer::~HttpServer() = default;
 
 Result<uint16_t> HttpServer::start(const net::Address& address,
                                    const std::string& credentials_directory, HttpRoutes routes) {
+  std::shared_ptr<asio::ssl::context> tls_context;
   if (!credentials_directory.empty()) {
-    ASSIGN_OR_RETURN(server_, make_tls_server(credentials_directory));
-  } else if (net::is_loopback_host(address.host)) {
-    server_ = std::make_unique<httplib::Server>();
-  } else {
+    ASSIGN_OR_RETURN(tls_context, net::make_tls_context(credentials_directory));
+    SSL_CTX_set_verify(tls_context->native_handle(),
+                       SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_reader);
+  } else if (!net::is_loopback_host(address.host)) {
     return make_error(
         ErrorCode::kPermissionDenied,
         "{} is not a loopback address, so it requires --credentials (see `spotps init`)",
         net::format_address(address));
   }
-  routes_ = std::move(routes);
-  configure_server(routes_, *server_);
-  ASSIGN_OR_RETURN(const uint16_t port, bind_server(address, *server_));
-  listener_ = std::async(std::launch::async, [this] { server_->listen_after_bind(); });
-  return port;
+  listener_ = std::make_unique<Listener>(std::move(tls_context), std::move(routes));
+  return listener_->listen(address);
 }
 
 }  // namespace spotps::dashboard

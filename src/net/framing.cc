@@ -60,7 +60,8 @@ Status FrameDecoder::decode_input(const std::function<void(Frame)>& handle_frame
     FramePrefix prefix;
     std::memcpy(&prefix, unread.data(), sizeof(prefix));
     if (is_tls_record(prefix)) {
-      return {ErrorCode::kPermissionDenied, "the peer uses TLS, so it requires --credentials"};
+      return {ErrorCode::kPermissionDenied,
+              "the peer requires --credentials, or belongs to another user's `spotps train`"};
     }
     if (prefix.magic != FramePrefix::kMagic) {
       return make_error(ErrorCode::kInvalidArgument,

@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 
+#include "net/socket_owner.h"
 #include "net/tcp_transport.h"
 #include "net/tls_context.h"
 
@@ -194,9 +195,21 @@ void TcpConnection::connect_to(HostAddresses addresses, uint16_t port,
 
 void TcpConnection::start_handshake() {
   configure_socket(socket_);
-  if (tls_context_ == nullptr) return start_transfer();
+  if (tls_context_ == nullptr) return start_plaintext_transfer();
   tls_ = std::make_unique<TlsSession>(tls_context_, /*is_server=*/!expected_role_);
   expected_role_ ? advance_handshake() : read_next();
+}
+
+void TcpConnection::start_plaintext_transfer() {
+  const int descriptor = socket_.native_handle();
+  const Status status =
+      expected_role_ ? check_listener_owner(descriptor) : check_client_owner(descriptor);
+  if (status.ok()) return start_transfer();
+  if (status.code() == ErrorCode::kPermissionDenied) {
+    queue_denial();
+    write_next();
+  }
+  abort_with_peer(status);
 }
 
 // The loop leaves tls_ alone until the step has returned to it.
@@ -230,7 +243,8 @@ void TcpConnection::finish_handshake_step() {
   start_transfer();
 }
 
-// Only one side uses TLS. Either kind of peer takes this for a denial; see FrameDecoder.
+// Only one side uses TLS, or the peer is another user. Either kind of peer takes this for a denial;
+// see FrameDecoder.
 void TcpConnection::queue_denial() {
   // The fatal TLS alert access_denied, twice, so that it is longer than a FramePrefix.
   constexpr auto kAlert = "\x15\x03\x03\x00\x02\x02\x31"sv;

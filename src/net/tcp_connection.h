@@ -91,6 +91,7 @@ class TcpConnection final : public HandshakeQueue::Handshake,
   void compute_handshake_step() override { is_handshake_finished_ = tls_->advance_handshake(); }
   void finish_handshake_step() override;
   void queue_denial();
+  void start_plaintext_transfer();
   void start_transfer();
   void read_next();
   void handle_read(asio::error_code error, size_t byte_count);

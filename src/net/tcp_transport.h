@@ -20,6 +20,8 @@ uint64_t count_transferred_bytes();
 // and connects to loopback addresses only. Destroy it after the loop has stopped and before the
 // loop is destroyed.
 //
+// socket_owner.h can restrict plaintext connections to one user.
+//
 // Outbound connections originate from the IP address in SPOTPS_SOURCE_ADDRESS, if that is set.
 class TcpTransport : public MeteredTransport {
  public:

@@ -128,6 +128,9 @@ Result<pb::Message> decode_message(const net::Frame& frame, net::PeerRole sender
                       net::get_role_name(sender_role),
                       pb::Message::descriptor()->FindFieldByNumber(message.body_case())->name());
   }
+  if (sender_role == net::PeerRole::kWorker && message.job_request().has_queued_job()) {
+    return Status(ErrorCode::kPermissionDenied, "worker credentials may not send queued_job");
+  }
   // These fields delay the training, and count as a submitter's contact.
   if (sender_role == net::PeerRole::kMonitor &&
       (message.job_id() != 0 || message.status_request().training_delay_ms() != 0)) {

@@ -56,6 +56,7 @@ Status QueueTicket::renew_position(const SubmitterOptions& options) {
     const auto reply =
         client->call_coordinator(request, pb::Message::kJobReply, rpc::kReplyTimeout);
     if (leaves_queue) return {ErrorCode::kAborted, "interrupted"};
+    if (reply.status().code() == ErrorCode::kPermissionDenied) return reply.status();
     position_ = reply.ok() ? reply->job_reply().queue_position() : 0;
     RETURN_IF_ERROR(client->sleep_for(kPollInterval));
   }

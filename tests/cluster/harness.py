@@ -164,6 +164,12 @@ class TrainProcess(BackgroundProcess):
     def get_coordinators(self):
         return self.read_cluster()["coordinators"]
 
+    def get_etcdctl_options(self):
+        """Returns the TLS options with which etcdctl acts as the authority of train's etcd."""
+        directory = self.output_directory / "cluster" / "credentials" / "coordinator" / "etcd"
+        return ["--cacert", directory / "certificate.pem", "--cert", directory / "certificate.pem",
+                "--key", directory / "key.pem"]
+
     def get_processes(self, role):
         """Returns the cluster.json entries of role."""
         return [entry for entry in self.read_cluster()["processes"] if entry["role"] == role]

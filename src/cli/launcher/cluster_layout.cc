@@ -63,11 +63,13 @@ class NodeDescriber {
     node.environment.merge(base::Environment(options_.coordinator_environment));
     node.data_directory = make_data_directory("coordinator", index);
     node.etcd_data_directory = make_data_directory("etcd", index);
-    node.command.insert(node.command.end(),
-                        {"--listen", coordinator_addresses_[index], "--data-directory",
-                         node.data_directory, "--etcd-data-directory", node.etcd_data_directory,
-                         fmt::format("--outage-timeout-ms={}", options_.outage_timeout_ms),
-                         fmt::format("--etcd-restart-delay-ms={}", options_.restart_delay_ms)});
+    node.command.insert(
+        node.command.end(),
+        {"--listen", coordinator_addresses_[index], "--data-directory", node.data_directory,
+         "--etcd-data-directory", node.etcd_data_directory, "--etcd-authority",
+         get_credentials_parent_directory(options_) + "/coordinator",
+         fmt::format("--outage-timeout-ms={}", options_.outage_timeout_ms),
+         fmt::format("--etcd-restart-delay-ms={}", options_.restart_delay_ms)});
     return node;
   }
 
@@ -187,10 +189,13 @@ std::string get_state_directory(const std::string& output_directory) {
   return output_directory + "/cluster";
 }
 
+std::string get_credentials_parent_directory(const LaunchOptions& options) {
+  return get_state_directory(options.output_directory) + "/credentials";
+}
+
 std::string get_credentials_directory(const LaunchOptions& options, std::string_view role) {
   if (!options.uses_tls) return {};
-  return fmt::format("{}/credentials{}{}", get_state_directory(options.output_directory),
-                     role.empty() ? "" : "/", role);
+  return fmt::format("{}/{}", get_credentials_parent_directory(options), role);
 }
 
 Result<std::vector<NodeDescription>> describe_nodes(const LaunchOptions& options) {

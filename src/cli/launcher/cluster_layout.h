@@ -41,7 +41,10 @@ struct LaunchOptions {
 // Holds everything that is deleted when the job has ended.
 std::string get_state_directory(const std::string& output_directory);
 
-// Returns role's credentials directory, or their parent if role is empty. Empty without TLS.
+// Holds the credentials of every role. Without TLS, only the etcd members use them.
+std::string get_credentials_parent_directory(const LaunchOptions& options);
+
+// Returns role's credentials directory. Empty without TLS.
 std::string get_credentials_directory(const LaunchOptions& options, std::string_view role);
 
 struct NodeDescription {

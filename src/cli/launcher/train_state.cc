@@ -92,12 +92,10 @@ Status start_cluster(LaunchOptions launch, TrainState& state) {
   launch.coordinator_environment.merge(etcd::make_checked_etcd_environment(*etcd_path));
   // A local job's etcd is nearly idle, and its threads' wake-ups take CPU time from the workers.
   launch.coordinator_environment.insert({{"GOMAXPROCS", "2"}, {"GOGC", "400"}});
-  if (launch.uses_tls) {
-    // Credentials last for one command.
-    const std::string directory = get_credentials_directory(launch, "");
-    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory));
-    RETURN_IF_ERROR(net::create_cluster_credentials(directory, net::kDefaultValidDayCount));
-  }
+  // Credentials last for one command.
+  const std::string directory = get_credentials_parent_directory(launch);
+  RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory));
+  RETURN_IF_ERROR(net::create_cluster_credentials(directory, net::kDefaultValidDayCount));
   ASSIGN_OR_RETURN(state.cluster, LocalCluster::start(launch, state.output_lock));
   return {};
 }
@@ -257,7 +255,7 @@ Status open_job(const submit::JobOptions& job_options, submit::SubmitterOptions&
                                  state.state_lock));
   if (state.is_published) return remove_train_state(submitter_options.output_directory);
   // The nodes' files hold the model and the input.
-  if (launch.uses_tls && ::chmod(directory.c_str(), 0700) != 0) {
+  if (::chmod(directory.c_str(), 0700) != 0) {
     return make_errno_error("restrict access to", directory);
   }
   ASSIGN_OR_RETURN(state.is_resumable, submit::check_path_exists(directory + kLayoutFile));

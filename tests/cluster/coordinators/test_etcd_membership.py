@@ -491,7 +491,8 @@ def test_job_continues_after_kills_during_recovery(start_train):
     round_unit_count = int(os.environ.get("SPOTPS_STRESS_UNITS", 100))
     committed_count = 0
     for _ in range(int(os.environ.get("SPOTPS_STRESS_ROUNDS", 3))):
-        train.wait_until(lambda: all(run_etcdctl(endpoint, "get", "x", timeout_seconds=1)
+        train.wait_until(lambda: all(run_etcdctl(endpoint, *train.get_etcdctl_options(), "get", "x",
+                                                 timeout_seconds=1)
                                      for endpoint in endpoints), "three members vote")
         assert train.wait_for_status(bool)["committed_unit_count"] >= committed_count
         committed_count = train.wait_for_commits(round_unit_count)["committed_unit_count"]

@@ -199,7 +199,8 @@ def test_slow_etcd_member_loses_the_raft_leadership(start_job):
     job.set_speed(BUSY_SPEED / 4)
     endpoints = [offset_address(address, ETCD_CLIENT_PORT_OFFSET)
                  for address in job.train.get_coordinators().split(",")]
-    statuses = [run_etcdctl(endpoint, "endpoint", "status")[0]["Status"] for endpoint in endpoints]
+    arguments = [*job.train.get_etcdctl_options(), "endpoint", "status"]
+    statuses = [run_etcdctl(endpoint, *arguments)[0]["Status"] for endpoint in endpoints]
     index = [status["header"]["member_id"] for status in statuses].index(statuses[0]["leader"])
     pid = job.train.get_process("etcd", index)["pid"]
 
@@ -209,7 +210,7 @@ def test_slow_etcd_member_loses_the_raft_leadership(start_job):
             time.sleep(0.15)
             signal_pids([pid], SIGCONT)
             time.sleep(0.02)
-        status = run_etcdctl(endpoints[index - 1], "endpoint", "status")[0]["Status"]
+        status = run_etcdctl(endpoints[index - 1], *arguments)[0]["Status"]
         return status.get("leader") != statuses[0]["leader"]
     job.train.wait_until(stall_leader, "another member leads")
     job.finish()

@@ -175,6 +175,14 @@ def test_monitor_reads_the_status_and_changes_nothing(cluster):
         encode_frame(PROTOCOL_VERSION_FIELD + training_delay))
 
 
+def test_worker_cannot_enter_the_queue(cluster, tmp_path):
+    result = run_spotps("submit", "--model", "integer", "--output", tmp_path / "queued", "--queue",
+                        "--coordinators", cluster.train.get_coordinators(), "--credentials",
+                        cluster.credentials / "worker", check=False)
+    assert result.returncode == 1 and "worker credentials may not send" in result.stderr
+    assert not cluster.train.wait_for_status(bool).get("queued_jobs")
+
+
 def test_commands_with_wrong_credentials_fail_with_the_reason(cluster, tmp_path):
     address = f"{allocate_loopback_host()}:7001"
     listen_arguments = ["--listen", address, "--data-directory", tmp_path]

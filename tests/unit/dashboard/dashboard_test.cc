@@ -36,7 +36,43 @@ TEST(HttpServerTest, RefusesAnUnprotectedOrOccupiedAddress) {
               HasSubstr("already in use"));
 }
 
-// As in a coordinator with 1,000 workers. It requires a cpp-httplib built with CPPHTTPLIB_USE_POLL.
+TEST(HttpServerTest, RefusesAnOversizedRequest) {
+  HttpServer server;
+  httplib::Client client("127.0.0.1", *server.start({"127.0.0.1", 0}, "", make_routes()));
+  httplib::Headers headers;
+  while (headers.size() < 60) headers.emplace("Cookie", std::string(1000, 'a'));
+  EXPECT_EQ(client.Get("/?query", headers)->body, "page");
+  while (headers.size() < 70) headers.emplace("Cookie", std::string(1000, 'a'));
+  EXPECT_EQ(client.Get("/", headers)->status, 431);
+}
+
+TEST(HttpServerTest, AnswersBesideClientsThatNeverFinishTheirRequests) {
+  HttpServer server;
+  const uint16_t port = *server.start({"127.0.0.1", 0}, "", make_routes());
+  const sockaddr_in address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  std::vector<int> descriptors(100);
+  for (int& descriptor : descriptors) {
+    descriptor = ::socket(AF_INET, SOCK_STREAM, 0);
+    ASSERT_EQ(::connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address),
+              0);
+  }
+  {
+    const std::jthread sender([&](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        for (const int descriptor : descriptors) ::send(descriptor, "G", 1, MSG_NOSIGNAL);
+        std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      }
+    });
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    httplib::Client client("127.0.0.1", port);
+    client.set_read_timeout(30);
+    const auto response = client.Get("/");
+    EXPECT_TRUE(response && response->status == 200);
+  }
+  for (const int descriptor : descriptors) ::close(descriptor);
+}
+
+// As in a coordinator with 1,000 workers.
 TEST(HttpServerTest, AnswersInAProcessWithOverAThousandDescriptors) {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
