@@ -3,6 +3,7 @@
 #include <memory>
 #include <mutex>
 
+#include "models/serving/fork_guard.h"
 #include "models/serving/named_row_encoder.h"
 
 namespace spotps::models {
@@ -18,9 +19,10 @@ class RowEncoderPool {
 
   const NamedRowEncoder& get_encoder() const { return encoder_; }
 
-  // Passes rows to callback in batches. An error names the row's index.
+  // Passes rows to callback in batches. An error names the row's index. A fork waits for the call.
   template <typename Rows>
   Status encode_rows(const Rows& rows, data::BatchCallback callback) {
+    const ForkGuard fork_guard;
     std::unique_ptr<Workspace> workspace = take_workspace();
     Status status = workspace->encode_rows(rows, callback);
     const std::lock_guard lock(mutex_);
