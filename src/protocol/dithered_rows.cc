@@ -47,9 +47,9 @@ constexpr auto kScaleValues = [] {
 
 // max_bits are those of a group's largest magnitude.
 uint8_t choose_scale(int32_t max_bits) {
-  if (max_bits >= std::bit_cast<int32_t>(std::numeric_limits<float>::infinity())) return kNanScale;
+  if (max_bits > std::bit_cast<int32_t>(kMaxDitheredMagnitude)) return kNanScale;
   const int32_t scale = ((max_bits + (1 << kScaleShift) - 1) >> kScaleShift) - kScaleBias;
-  return std::clamp(scale, max_bits == 0 ? 0 : 1, kNanScale - 1);
+  return std::max(scale, max_bits == 0 ? 0 : 1);
 }
 
 // Returns the fixed-point number that a group's scale stands for.
@@ -61,6 +61,12 @@ class RowRandom {
   explicit RowRandom(uint64_t seed) : state_(base::mix64(seed) | 1) {}
 
   uint16_t draw_number() { return (state_ *= 0xd1342543de82ef95) >> 48; }
+
+  // Returns a number in [-0.5, 0.5) from other bits of the last draw. Added to a value, it removes
+  // the bias of the conversion to fixed point.
+  float get_fraction() const {
+    return static_cast<float>(static_cast<int32_t>(state_ >> 16)) * 0x1p-32F;
+  }
 
  private:
   uint64_t state_;
@@ -80,12 +86,12 @@ struct PortableLanes {
     return max_bits;
   }
 
-  static void encode_lanes(const float* values, float factor, uint16_t random, uint32_t bit_count,
-                           std::byte* output) {
+  static void encode_lanes(const float* values, float factor, float fraction, uint16_t random,
+                           uint32_t bit_count, std::byte* output) {
     const int limit = get_fixed_limit(bit_count);
     std::array<Plane, 8> planes{};
     for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      const float fixed = std::clamp<float>(values[lane] * factor, -limit, limit);
+      const float fixed = std::clamp<float>(values[lane] * factor + fraction, -limit, limit);
       const auto code = (std::lrint(fixed) + limit + get_offset(random, lane)) >> kFractionBitCount;
       for (uint32_t index = 0; index < bit_count; ++index)
         planes[index] |= (code >> (bit_count - 1 - index) & 1) << lane;
@@ -131,19 +137,19 @@ struct Avx2Lanes {
   }
 
   [[gnu::target("avx2")]] static __m256i convert_half(const float* values, float factor,
-                                                      int limit) {
+                                                      float fraction, int limit) {
     const __m256 limits = _mm256_set1_ps(static_cast<float>(limit));
     return _mm256_cvtps_epi32(
-        _mm256_max_ps(_mm256_min_ps(_mm256_loadu_ps(values) * factor, limits), -limits));
+        _mm256_max_ps(_mm256_min_ps(_mm256_loadu_ps(values) * factor + fraction, limits), -limits));
   }
 
   [[gnu::target("avx2")]] static void encode_lanes(const float* values, float factor,
-                                                   uint16_t random, uint32_t bit_count,
-                                                   std::byte* output) {
+                                                   float fraction, uint16_t random,
+                                                   uint32_t bit_count, std::byte* output) {
     const int limit = get_fixed_limit(bit_count);
     const __m256i fixed = _mm256_permute4x64_epi64(
-        _mm256_packs_epi32(convert_half(values, factor, limit),
-                           convert_half(values + kHalfCount, factor, limit)),
+        _mm256_packs_epi32(convert_half(values, factor, fraction, limit),
+                           convert_half(values + kHalfCount, factor, fraction, limit)),
         0b11'01'10'00);
     const __m256i sums =
         _mm256_add_epi16(_mm256_add_epi16(fixed, broadcast_word(limit)), get_offsets(random));
@@ -241,7 +247,7 @@ void encode_group(const float* values, size_t count, uint32_t bit_count, RowRand
   for (size_t index = 0; index < count; index += kLaneCount, output += lane_bytes) {
     const uint16_t number = random.draw_number();
     if (has_codes) {
-      Lanes::encode_lanes(values + index, factor, number, bit_count, output);
+      Lanes::encode_lanes(values + index, factor, random.get_fraction(), number, bit_count, output);
     } else {
       std::fill_n(output, lane_bytes, std::byte{0});
     }

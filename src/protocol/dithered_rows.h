@@ -2,13 +2,15 @@
 
 // The wire rows of Operation::kReadDithered and kUpdateDithered. The sender adds a random offset to
 // each value before it rounds, and the receiver subtracts the same offset. The error is then
-// uniform within half a step and independent of the value, which halves the variance of stochastic
-// rounding. Unlike in quantized_rows.h, zero is exact only in a group of zeros.
+// unbiased, uniform within half a step plus 1/512 and independent of the value, which halves the
+// variance of stochastic rounding. Unlike in quantized_rows.h, zero is exact only in a group of
+// zeros.
 //
 // A row is cut into groups of kDitheredGroupSize values, of which the last may be shorter:
 //
 //   u8 scale: an upper bound of the magnitudes, with 6 bits of exponent and 2 of mantissa. 0 stands
-//     for a group of zeros, and 255 for one with NaN or infinity, which decodes as NaN.
+//     for a group of zeros, and 255 for one with NaN or a magnitude above kMaxDitheredMagnitude,
+//     which decodes as NaN.
 //   for each 16 values, padded with zeros: bit_count u16 planes, from the highest bit of the codes
 //
 // A step is 2 * scale / (2^bit_count - 1). Rows may be unaligned.
@@ -20,7 +22,6 @@
 namespace spotps::protocol {
 
 constexpr size_t kDitheredGroupSize = 64;
-// Larger finite magnitudes are clamped to this one.
 constexpr float kMaxDitheredMagnitude = 0x1.8p31F;
 
 // Consecutive wire rows, of which row i has the seed first_seed + i. Results have the same bits on

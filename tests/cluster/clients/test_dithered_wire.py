@@ -26,6 +26,6 @@ def test_errors_are_within_half_a_step_on_every_shard(tmp_path):
     for table in tables:
         stored = model[table.name].lookup(KEYS)
         # The scales are at most 1.5 and 2, for 3 and 31 steps between the opposite limits.
-        assert 0.4 < np.abs(stored - updates).max() < 0.501
+        assert 0.4 < np.abs(stored - updates).max() < 0.5 + 1 / 500
         assert abs((stored - updates).mean()) < 0.002
         assert 0.05 < np.abs(pulled[table.name] - stored).max() < 2.01 / 31

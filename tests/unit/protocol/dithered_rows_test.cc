@@ -92,6 +92,21 @@ TEST(DitheredRowsTest, ErrorsAreUnbiasedUniformAndUncorrelated) {
   }
 }
 
+TEST(DitheredRowsTest, AValueFarBelowTheStepKeepsItsMean) {
+  constexpr int kSeedCount = 200000;
+  constexpr float kSmallValue = 0.0015F;
+  const DitheredRows format{kDitheredGroupSize, 2};
+  Values values(format.value_count, kSmallValue);
+  values[0] = 1.5F;  // A step is 1.
+  double sum = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    const Values decoded = decode_row(format, encode_row(format, values, seed), seed);
+    for (const float value : std::span(decoded).subspan(1)) sum += value;
+  }
+  // Five standard deviations.
+  EXPECT_NEAR(sum / kSeedCount / (kDitheredGroupSize - 1), kSmallValue, 0.0004);
+}
+
 TEST(DitheredRowsTest, ExtremeValuesAffectOnlyTheirGroup) {
   for (const bool uses_portable_code : {false, true}) {
     const DitheredRows format{kDitheredGroupSize + 3, 8, uses_portable_code};
@@ -107,8 +122,9 @@ TEST(DitheredRowsTest, ExtremeValuesAffectOnlyTheirGroup) {
     using Limits = std::numeric_limits<float>;
     EXPECT_EQ(round_value(0, true), 0);
     EXPECT_NEAR(round_value(Limits::denorm_min(), true), 0, 1e-11);
-    EXPECT_NEAR(round_value(Limits::max(), true) / kMaxDitheredMagnitude, 1, 0.01);
-    EXPECT_NEAR(round_value(Limits::lowest(), true) / kMaxDitheredMagnitude, -1, 0.01);
+    EXPECT_NEAR(round_value(kMaxDitheredMagnitude, true) / kMaxDitheredMagnitude, 1, 0.01);
+    EXPECT_NEAR(round_value(-kMaxDitheredMagnitude, true) / kMaxDitheredMagnitude, -1, 0.01);
+    EXPECT_TRUE(std::isnan(round_value(-1.001F * kMaxDitheredMagnitude, false)));
     EXPECT_TRUE(std::isnan(round_value(Limits::infinity(), false)));
     EXPECT_TRUE(std::isnan(round_value(Limits::quiet_NaN(), false)));
   }
