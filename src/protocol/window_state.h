@@ -4,7 +4,8 @@
 //
 //   kMaxRowMatrixCount RowMatrix descriptors
 //   the sum of the open window's gradients, and the momentum: `dimension` values each
-//   adam only: `dimension` second moments, and 1 - beta^step_count for each of its two betas
+//   adam only: `dimension` second moments, and 1 - beta^step_count for each of its two betas.
+//     That count is the row's, and serves a row without descriptors or of rule_version 2 or less.
 
 #include <cstdint>
 
@@ -20,8 +21,10 @@ constexpr uint32_t kMaxRowMatrixCount = 8;
 struct RowMatrix {
   float row_count = 0;
   float column_count = 0;
-  float step_scale = 0;  // Multiplies muon's learning rate.
-  // Its magnitude multiplies weight_decay. If it is positive, the last column is a bias: a
+  // Multiplies muon's learning rate. adam replaces it with the sign bit, a zero bit, and 15 bits
+  // each for the step counts of the weights and of the bias.
+  float step_scale = 0;
+  // Its magnitude multiplies muon's weight_decay. If it is positive, the last column is a bias: a
   // parameter of its own, which may be frozen while the other columns are trained, or the reverse.
   float decay_scale = 0;
 };

@@ -204,12 +204,14 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
   });
 }
 
-void ShardRows::close_window(int64_t previous_window_number, int64_t window_number) {
-  while (!advance_step(previous_window_number, window_number)) {
+void ShardRows::close_window(int64_t previous_window_number, int64_t window_number,
+                             double reported_example_count) {
+  while (!advance_step(previous_window_number, window_number, reported_example_count)) {
   }
 }
 
-bool ShardRows::advance_step(int64_t previous_window_number, int64_t window_number) {
+bool ShardRows::advance_step(int64_t previous_window_number, int64_t window_number,
+                             double reported_example_count) {
   constexpr size_t kStepValueCount = size_t{1} << 15;
   for (auto& entry : tables_) {
     const uint32_t table = entry.first;
@@ -220,7 +222,8 @@ bool ShardRows::advance_step(int64_t previous_window_number, int64_t window_numb
     std::copy_n(open_hashes.begin(), hashes.size(), hashes.begin());
     modify_rows(table, hashes, [&](const RowBatch& batch) {
       for (std::byte* const row : batch.rows) {
-        schema_.find_window_optimizer(table)->take_step(row, previous_window_number, window_number);
+        schema_.find_window_optimizer(table)->take_step(row, previous_window_number, window_number,
+                                                        reported_example_count);
       }
     });
     open_hashes.erase(open_hashes.begin(), open_hashes.upper_bound(hashes.back()));

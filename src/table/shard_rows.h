@@ -45,11 +45,14 @@ class ShardRows {
                   uint8_t admission_epoch, uint64_t rounding_seed);
 
   // Takes the step of the windowed optimizers for a log batch that advances window_number.
-  void close_window(int64_t previous_window_number, int64_t window_number);
+  // See WindowOptimizer::take_step.
+  void close_window(int64_t previous_window_number, int64_t window_number,
+                    double reported_example_count = 0);
   bool has_windowed_table() const { return schema_.has_windowed_table(); }
   // Takes about a millisecond's part of that step, and returns whether it has finished. Until then,
   // nothing else may use the windowed tables.
-  bool advance_step(int64_t previous_window_number, int64_t window_number);
+  bool advance_step(int64_t previous_window_number, int64_t window_number,
+                    double reported_example_count);
   // Returns whether close_window has rows to change.
   bool has_open_window() const;
 

@@ -62,7 +62,8 @@ void Sweep::add_operation(const BlockOperation& operation) {
   }
 }
 
-void Sweep::close_window(int64_t previous_window_number, int64_t window_number) {
+void Sweep::close_window(int64_t previous_window_number, int64_t window_number,
+                         double reported_example_count) {
   if (!rows_.has_windowed_table()) return;
   if (deferred_step_count_ == 0) {
     const auto is_windowed = [&](const BlockOperation& operation) {
@@ -71,10 +72,12 @@ void Sweep::close_window(int64_t previous_window_number, int64_t window_number) 
     if (std::ranges::any_of(operations_, is_windowed)) finish();
     if (!rows_.has_open_window()) return;
   }
-  if (deferred_ == nullptr) return rows_.close_window(previous_window_number, window_number);
+  if (deferred_ == nullptr)
+    return rows_.close_window(previous_window_number, window_number, reported_example_count);
   ++deferred_step_count_;
-  deferred_->push_back(
-      [=](ShardRows& rows) { return rows.advance_step(previous_window_number, window_number); });
+  deferred_->push_back([=](ShardRows& rows) {
+    return rows.advance_step(previous_window_number, window_number, reported_example_count);
+  });
 }
 
 void Sweep::finish() {

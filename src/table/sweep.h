@@ -30,7 +30,8 @@ class Sweep {
   // rounding_seed differs between commits, and decides how narrow rows are rounded.
   void add_update(const protocol::Slice& slice, float staleness_fraction,
                   uint8_t admission_epoch = 0, uint64_t rounding_seed = 0);
-  void close_window(int64_t previous_window_number, int64_t window_number);
+  void close_window(int64_t previous_window_number, int64_t window_number,
+                    double reported_example_count = 0);
 
   // Completes the added operations. More may be added afterwards.
   void finish();

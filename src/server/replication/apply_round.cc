@@ -30,7 +30,9 @@ ApplyRound::ApplyRound(const RetainedLog& log, const StagedUpdates& staged,
     if (!can_apply_batch(entry, staged, shards)) break;
     end_position_ = entry.position;
     shard_bytes_ += kBatchOverheadBytes;
-    Batch& batch = batches_.emplace_back(Batch{.window_number = entry.window_number});
+    Batch& batch =
+        batches_.emplace_back(Batch{.window_number = entry.window_number,
+                                    .reported_example_count = entry.reported_example_count});
     batch.commits.reserve(entry.commits.size());
     for (const LogEntry::Commit& commit : entry.commits) {
       const StageList& stages = staged.get_stages(commit.attempt_id);
@@ -51,7 +53,7 @@ void ApplyRound::add_to_sweep(size_t shard, table::Sweep& sweep) {
                        commit.admission_epoch, commit.rounding_seed);
     }
     if (batch.window_number > previous_window_number) {
-      sweep.close_window(previous_window_number, batch.window_number);
+      sweep.close_window(previous_window_number, batch.window_number, batch.reported_example_count);
     }
     previous_window_number = batch.window_number;
   }

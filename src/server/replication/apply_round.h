@@ -54,6 +54,7 @@ class ApplyRound final : public SweepTask {
   struct Batch {
     std::vector<Commit> commits;
     int64_t window_number = 0;  // After the batch.
+    double reported_example_count = 0;
   };
 
   const int64_t start_window_number_;

@@ -4,6 +4,17 @@
 #include "protocol/training_clocks.h"
 
 namespace spotps::server {
+namespace {
+
+double extrapolate_example_count(const protocol::JobState& state) {
+  if (state.get_committed_unit_count() == 0) return 0;
+  const pb::JobSpec& spec = state.get_spec();
+  return static_cast<double>(state.get_totals().example_count()) /
+         static_cast<double>(state.get_committed_unit_count()) *
+         static_cast<double>(protocol::get_training_clock_count(spec)) * spec.partition_count();
+}
+
+}  // namespace
 
 std::optional<protocol::LogIndex> RetainedLog::find_commit_index(
     protocol::AttemptId attempt_id) const {
@@ -50,7 +61,8 @@ LogEntry RetainedLog::make_entry() const {
   return {.position = {state_.get_log_index(), state_.get_log_hash()},
           .min_clock = state_.get_min_clock(),
           .window_number = state_.get_window_number(),
-          .progress = state_.get_progress()};
+          .progress = state_.get_progress(),
+          .reported_example_count = extrapolate_example_count(state_)};
 }
 
 void RetainedLog::reset_entries() {

@@ -21,9 +21,10 @@ struct LogEntry {
   };
 
   protocol::LogPosition position;
-  protocol::Clock min_clock = 0;  // After the batch.
-  int64_t window_number = 0;      // After the batch.
-  uint64_t progress = 0;          // After the batch.
+  protocol::Clock min_clock = 0;      // After the batch.
+  int64_t window_number = 0;          // After the batch.
+  uint64_t progress = 0;              // After the batch.
+  double reported_example_count = 0;  // See WindowOptimizer::take_step. After the batch.
   std::vector<Commit> commits;
 };
 

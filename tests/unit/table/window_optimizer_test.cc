@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/table_spec.h"
+#include "table/adam_step_counts.h"
 #include "table/shard_rows.h"
 
 namespace spotps::table {
@@ -81,14 +82,44 @@ TEST(WindowOptimizerTest, MuonStepsAlongTheWindowSumWhenItCloses) {
 }
 
 TEST(WindowOptimizerTest, ValuesWithoutGradientsDoNotChange) {
-  for (const std::string optimizer : {"muon", "adam"}) {
+  for (const auto& [optimizer, rule_version] :
+       {std::pair{"muon", protocol::kRuleVersion}, std::pair{"adam", 2U}}) {
     SCOPED_TRACE(optimizer);
-    WindowedRow row("w:float32:6:" + optimizer + ":weight_decay=5");
+    WindowedRow row(fmt::format("w:float32:6:{}:weight_decay=5", optimizer), rule_version);
     row.assign_row({1, 2, 3, 4, 5, 6, /* 2 x 2 */ 2, 2, 1, 1, /* 1 x 2 */ 1, 2, 1, 1});
     row.add_gradient({1, 0, 2, 0, 0, 0});
     row.close_window(0);
     EXPECT_THAT(row.read_values(), ElementsAre(testing::Lt(1), 2, testing::Lt(3), 4, 5, 6));
   }
+}
+
+TEST(WindowOptimizerTest, AdamDecaysEveryValueOfAParameterWithAGradient) {
+  WindowedRow row("w:float32:6:adam:learning_rate=0.1:weight_decay=5");
+  row.assign_row({2, 2, 2, 2, 2, 2, /* a vector */ 1, 2, 1, 0, /* 2 x 1 and a bias */ 2, 2, 1, 1});
+  row.add_gradient({1, 0, 1, 0, 0, 0});
+  row.close_window(0);
+  EXPECT_THAT(row.read_values(), Pointwise(FloatNear(1e-5), {0.9, 1.0, 0.9, 2.0, 1.0, 2.0}));
+}
+
+TEST(WindowOptimizerTest, AdamCountsTheStepsOfEachParameter) {
+  WindowedRow row("w:float32:3:adam:learning_rate=1");
+  row.assign_row({0, 0, 0, /* a weight and a bias */ 1, 2, 1, 1, /* a vector */ 1, 1, 1, 0});
+  for (protocol::Clock clock = 0; clock < 100; ++clock) {
+    row.add_gradient({1, clock >= 90 ? 1.0F : 0, clock >= 95 ? 1.0F : 0});
+    row.close_window(clock);
+    row.restore_from_scan();
+  }
+  EXPECT_THAT(row.read_values(), Pointwise(FloatNear(2e-3), {-100, -10, -5}));
+}
+
+TEST(WindowOptimizerTest, FindsTheStepCountOfAnEarlierReleasesRow) {
+  float bias_correction = 0;
+  for (uint32_t step_count = 0; step_count < 1000; ++step_count) {
+    ASSERT_EQ(find_step_count(bias_correction), step_count);
+    bias_correction = 0.999F * bias_correction + (1 - 0.999F);
+  }
+  EXPECT_EQ(find_step_count(1), kMaxAdamStepCount);
+  EXPECT_THAT(compute_bias_corrections(kMaxAdamStepCount), ElementsAre(1, 1));
 }
 
 TEST(WindowOptimizerTest, IgnoresDescriptorsThatDoNotFitTheRow) {
@@ -182,6 +213,8 @@ TEST(RuleVersionTest, EachVersionKeepsTheBitsOfItsSteps) {
   EXPECT_EQ(hash_trained_row("adam", 1), 14442816485961017587U);
   EXPECT_EQ(hash_trained_row("muon", 2), 8749580281179871416U);
   EXPECT_EQ(hash_trained_row("adam", 2), 14442816485961017587U);
+  EXPECT_EQ(hash_trained_row("muon", 3), 8749580281179871416U);
+  EXPECT_EQ(hash_trained_row("adam", 3), 17502146932863858639U);
 }
 
 TEST(RuleVersionTest, OnlyVersion0TakesAKeyThatIsNotAdmittedForPresent) {
