@@ -15,11 +15,30 @@ and clipping never reached the rows. `Embedding` learns its IDs during the forwa
 | A fixed pool of parameters, filled in turn | Loops over parameters meet empty tensors without gradients. Not built. |
 | One parameter with spare rows, which grows | Chosen. |
 
-Autograd's accumulator node keeps the shape that the parameter had when the node was made. A change of dtype makes a new node, and a documented pre-hook of the old one pads its gradients.
-Two consequences remain. A pass with `inputs=` selects only the newest node, so it is refused across a growth, with [one gap](bugs/selected-inputs-miss-lookup-before-growth.md).
-A penalty that saved the parameter before a growth raises PyTorch's shape error.
-
 The tests compare 400 random sequences of operations with `torch.nn.Embedding`, half of them with growth, on PyTorch 1.13 and 2.13.
+
+## One accumulator
+
+Autograd's accumulator node keeps the shape that the parameter had when the node was made. 0.5.0 made a new node for each growth, so
+[hooks ran for each](bugs/gradient-hook-clips-each-growth.md), and [`inputs=` selected only the last](bugs/selected-inputs-miss-lookup-before-growth.md).
+
+| Option | Result |
+|---|---|
+| No growth: a parameter as large as a push | Clipping would read 240 MiB for each embedding. Not built. |
+| No growth: a size learnt from earlier units | A unit with more IDs would have to be refused. Not built. |
+| One accumulator, and a hook that changes the gradient's shape | Chosen. |
+
+Autograd checks a node's results before it runs the node's hooks. So one node stands before the accumulator, with an output for each doubling of the size, and its hook replaces a
+placeholder of the first shape with the padded sum. A penalty's gradient must take that node too, which earlier reviews took for impossible. During a unit the parameter therefore has a
+class whose `__torch_function__` hands operators a view from that node.
+
+The parameter's shape still changes. A gradient or a penalty that was saved before a growth raises, as in 0.5.0. An `autograd.Function` bypasses `__torch_function__`, so one
+that is given a parameter that grew between lookups now raises PyTorch's shape error.
+
+| Median CPU ms of a unit; PyTorch 2.13, 3 cores of a busy machine, alternating runs | 0.5.0 | Now |
+|---|---|---|
+| 26 lookups of 512 IDs in one `Embedding`, which grows | 35.5, 39.4, 34.3 | 37.8, 30.7, 37.6 |
+| `FieldEmbedding` and a `Dense` of 250,000 weights, 1,000 rows | 32.3, 29.8, 32.3 | 30.7, 32.0, 31.9 |
 
 ## Tracing
 

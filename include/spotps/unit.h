@@ -169,9 +169,10 @@ class Unit {
   Status update_pulled(const PendingPull& pull, std::span<const float> values);
   Status update_pulled(const PendingPull& pull, std::span<const int64_t> values);
 
-  // Like update for distinct keys of a float32 table, but sends bit_count bits, from 2 to
-  // 8, for each value. 64 consecutive values share a scale that covers the largest of them. Values
-  // are rounded at random without bias, and zero stays zero.
+  // Like update of a float32 table, but sends bit_count bits, from 2 to 8, for each value of a
+  // key's sum. 64 consecutive values share a scale that covers the largest of them. Values are
+  // rounded at random without bias, and zero stays zero. A key with several bit counts takes the
+  // largest, and one that is also passed to update takes the table's wire.
   Status update_quantized(TableId table, std::span<const uint64_t> keys,
                           std::span<const float> values, uint32_t bit_count);
 

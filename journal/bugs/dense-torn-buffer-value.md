@@ -4,7 +4,7 @@
 - **Severity:** 2
 - **Area:** Clients
 - **Found by:** the tester of the clients and connectors
-- **Test:** `tests/cluster/clients/test_dense_reads.py::test_buffer_value_of_module_without_parameters_is_read_whole`
+- **Test:** `tests/cluster/clients/test_dense_reads.py::test_buffers_are_read_as_of_one_commit`
 
 A counter that went from 255 to 256 was read as 0 or 511. The table's rows were narrower than the value's 8 bytes, and a pull may
 return two shards as of different commits.

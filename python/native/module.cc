@@ -74,6 +74,14 @@ void update_quantized_rows(SharedUnit& shared, TableId table, const Array<uint64
   }));
 }
 
+void check_update(SharedUnit& shared, TableId table, const Array<uint64_t>& keys,
+                  const Array<float>& values, uint32_t bit_count) {
+  raise_if_error(shared.call([&](Unit& unit) {
+    return client::EncodedAccess::check_update(unit, table, view_array(keys).size(),
+                                               view_array(values), bit_count);
+  }));
+}
+
 std::vector<PendingPull> start_pulls(
     SharedUnit& shared,
     const std::vector<std::tuple<TableId, Array<uint64_t>, uint32_t>>& requests) {
@@ -114,11 +122,17 @@ pb::JobSpec parse_spec(const JobInfo& job) {
   return spec;
 }
 
-std::vector<uint32_t> list_pull_bit_counts(const JobInfo& job) {
+// Returns the last fields of each table's spotps.TableInfo.
+std::vector<std::tuple<bool, bool, std::string>> list_table_formats(const JobInfo& job) {
   const pb::JobSpec spec = parse_spec(job);
-  std::vector<uint32_t> bit_counts(spec.tables_size());
-  std::ranges::transform(spec.tables(), bit_counts.begin(), &pb::TableSpec::pull_bit_count);
-  return bit_counts;
+  std::vector<std::tuple<bool, bool, std::string>> formats;
+  for (const pb::TableSpec& table : spec.tables()) {
+    formats.emplace_back(table.push_bit_count() != 0, table.bfloat16_wire(),
+                         table.float16_storage()    ? "float16"
+                         : table.bfloat16_storage() ? "bfloat16"
+                                                    : "");
+  }
+  return formats;
 }
 
 void bind_job(py::module_& module) {
@@ -150,7 +164,12 @@ void bind_job(py::module_& module) {
                                return parse_spec(job).rule_version() >=
                                       protocol::kFirstQuantizedRuleVersion;
                              })
-      .def("list_pull_bit_counts", &list_pull_bit_counts)
+      .def_property_readonly("adam_equals_adamw",
+                             [](const JobInfo& job) {
+                               return parse_spec(job).rule_version() >=
+                                      protocol::kFirstAdamwRuleVersion;
+                             })
+      .def("list_table_formats", &list_table_formats)
       .def("list_field_names",
            [](const JobInfo& job) { return decode_names(unwrap_result(list_field_names(job))); })
       .def_readonly("tables", &JobInfo::tables);
@@ -193,6 +212,7 @@ void bind_unit(py::module_& module) {
       .def("update", &update_rows<float>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("update", &update_rows<int64_t>, "table"_a, "keys"_a, "values"_a.noconvert())
       .def("update_quantized", &update_quantized_rows)
+      .def("check_update", &check_update)
       .def("set_metrics",
            [](SharedUnit& shared, uint64_t example_count, std::optional<double> loss_sum,
               double label_sum) {

@@ -22,7 +22,9 @@ class TableInfo:
     optimizer: str
     initial_row_count: int  # The rows that a warm start has loaded.
     expiry_run_count: int = 0  # 0 if rows do not expire.
-    is_quantized: bool = False  # Its wire is int8, int4 or int2.
+    is_quantized: bool = False  # Its pushes have 8, 4 or 2 bits.
+    has_bfloat16_wire: bool = False
+    narrow_storage: str = ""  # "float16" or "bfloat16", if the table has the option storage.
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,7 @@ class JobInfo:
     field_count: int  # 0 if and only if the job has no --data.
     field_names: tuple[str, ...] = ()  # By field index, which a warm start preserves.
     quantizes_by_default: bool = False  # False in a job that a release before 0.5.0 has started.
+    adam_equals_adamw: bool = False  # False in a job that a release before 0.6.0 has started.
 
 
 def convert_job_info(job: _native.JobInfo) -> JobInfo:
@@ -45,12 +48,12 @@ def convert_job_info(job: _native.JobInfo) -> JobInfo:
                               np.dtype("int64" if table.is_integer else "float32"),
                               table.dimension, table.update_dimension, table.stored_row_bytes,
                               table.optimizer, table.initial_row_count, table.expiry_run_count,
-                              is_quantized=bit_count > 0)
-        for index, (table, bit_count) in enumerate(zip(job.tables, job.list_pull_bit_counts()))
+                              *formats)
+        for index, (table, formats) in enumerate(zip(job.tables, job.list_table_formats()))
     }
     return JobInfo(job.job_id, job.partition_count, job.clock_count, job.staleness_bound, job.seed,
                    tables, job.validation_clock_count, job.field_count,
-                   tuple(job.list_field_names()), job.quantizes_by_default)
+                   tuple(job.list_field_names()), job.quantizes_by_default, job.adam_equals_adamw)
 
 
 def find_table(tables: Mapping[str, TableType], name: str) -> TableType:

@@ -126,8 +126,9 @@ class Unit:
         All of a unit's updates of one key are summed before the table's optimizer sees them. Raises
         ValueError, and buffers nothing, for a wrong shape or a value that is not finite.
 
-        With a bit_count from 2 to 8 and distinct keys, each value travels in that many bits. 64
-        consecutive values share a scale, and are rounded at random without bias.
+        With a bit_count from 2 to 8, each value of a key's sum travels in that many bits. 64
+        consecutive values share a scale, and are rounded at random without bias. A key with several
+        bit counts takes the largest, or the table's wire if one of them is 0.
         """
         table_info = find_table(self.job.tables, table)
         key_array = convert_keys(keys)

@@ -1,8 +1,12 @@
 #include "client/update_batch.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
+#include <limits>
 #include <utility>
 
 #include "base/vectorize.h"
@@ -10,12 +14,14 @@
 #include "client/row_copy.h"
 #include "net/transport.h"
 #include "protocol/quantized_rows.h"
+#include "protocol/update_rules.h"
 
 namespace spotps::client {
 namespace {
 
-// Below this many buffered keys, duplicates are summed only at the push.
+// Below this many buffered keys and values, duplicates are summed only at the push.
 constexpr size_t kMinSummingKeyCount = size_t{1} << 20;
+constexpr size_t kMinSummingValueCount = size_t{1} << 24;
 
 // Smaller assignments are collected, so that the headers of their blocks add at most 1% to a push.
 constexpr size_t kMinAssignedBytesPerShard = 4096;
@@ -23,12 +29,10 @@ constexpr size_t kMinAssignedBytesPerShard = 4096;
 // The order in which a unit's writes take effect.
 constexpr std::array kWriteOrder = {
     protocol::Operation::kAssignIfAbsent, protocol::Operation::kAssign,
-    protocol::Operation::kAssignValues,   protocol::Operation::kRenew,
-    protocol::Operation::kUpdate,         protocol::Operation::kUpdateQuantized};
+    protocol::Operation::kAssignValues, protocol::Operation::kRenew, protocol::Operation::kUpdate};
 
-constexpr int32_t kMaxFloat32Bits = 0x7f7fffff;
-constexpr int32_t kMaxBfloat16Bits = 0x7f7f7fff;  // A larger float32 rounds to infinity.
-constexpr auto kMaxQuantizedBits = std::bit_cast<int32_t>(protocol::kMaxQuantizedMagnitude);
+constexpr auto kMaxBfloat16 = std::bit_cast<float>(0x7f7f7fff);  // A larger one rounds to infinity.
+constexpr float kMaxFloat16 = 65504;
 
 int32_t get_magnitude_bits(float value) { return std::bit_cast<int32_t>(value) & 0x7fffffff; }
 
@@ -38,29 +42,57 @@ SPOTPS_VECTORIZED bool are_magnitudes_within(std::span<const float> values, int3
   return margins >= 0;
 }
 
-Status check_magnitudes(const JobLayout& layout, TableId table, std::span<const float> values,
-                        int32_t limit) {
-  const protocol::RowLayout& row = layout.rows[table];
-  if (are_magnitudes_within(values, limit)) return {};
-  const size_t index =
-      std::ranges::find_if(values, [&](float value) { return get_magnitude_bits(value) > limit; }) -
-      values.begin();
+// Returns the first value that is NaN or whose magnitude exceeds limit, or nullptr.
+const float* find_excessive_value(std::span<const float> values, float limit) {
+  const int32_t max_bits = get_magnitude_bits(limit);
+  if (are_magnitudes_within(values, max_bits)) return nullptr;
+  return &*std::ranges::find_if(values,
+                                [&](float value) { return get_magnitude_bits(value) > max_bits; });
+}
+
+float get_max_update_magnitude(const protocol::RowLayout& row, uint32_t bit_count) {
+  if (bit_count == 0 && row.has_dithered_wire) return protocol::kMaxDitheredMagnitude;
+  if (bit_count != 0 || row.push_bit_count != 0) return protocol::kMaxQuantizedMagnitude;
+  return row.wire_value_bytes == sizeof(float) ? std::numeric_limits<float>::max() : kMaxBfloat16;
+}
+
+Status check_magnitudes(const JobLayout& layout, TableId table, size_t key_count,
+                        std::span<const float> values, uint32_t bit_count) {
+  const float limit = get_max_update_magnitude(layout.rows[table], bit_count);
+  const float* const value = find_excessive_value(values, limit);
+  if (value == nullptr) return {};
+  const size_t index = value - values.data();
+  const size_t row_size = values.size() / key_count;
   return make_error(
       ErrorCode::kInvalidArgument,
-      "the update of table \"{}\" is {} at row {}, column {}; expected a finite value",
-      layout.info.tables[table].name, values[index], index / row.push_dimension,
-      index % row.push_dimension);
+      "the update of table \"{}\" is {} at row {}, column {}; expected a finite value{}",
+      layout.info.tables[table].name, *value, index / row_size, index % row_size,
+      std::isfinite(*value) ? fmt::format(" within its wire's limit of {}", limit) : "");
 }
 
-Status check_finite(const JobLayout& layout, TableId table, std::span<const float> values) {
+Status check_magnitudes(const JobLayout&, TableId, size_t, std::span<const int64_t>, uint32_t) {
+  return {};
+}
+
+// Refuses a finite value that the table's storage or its pulls cannot hold. rows may be unaligned.
+Status check_assigned_values(const JobLayout& layout, TableId table, size_t key_count,
+                             std::span<const std::byte> rows) {
   const protocol::RowLayout& row = layout.rows[table];
-  return check_magnitudes(layout, table, values,
-                          row.push_bit_count != 0                 ? kMaxQuantizedBits
-                          : row.wire_value_bytes == sizeof(float) ? kMaxFloat32Bits
-                                                                  : kMaxBfloat16Bits);
+  if (!row.is_float16 && !row.has_dithered_wire) return {};
+  const float limit = row.is_float16 ? kMaxFloat16 : protocol::kMaxDitheredMagnitude;
+  for (size_t index = 0; index < key_count; ++index) {
+    const protocol::WireValues<float> values = {&rows[rows.size() / key_count * index]};
+    for (size_t column = 0; column < row.dimension; ++column) {
+      if (!(std::abs(values[column]) > limit)) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the assignment of table \"{}\" is {} at row {}, column {}; expected a "
+                        "magnitude of at most {}, the limit of its {}",
+                        layout.info.tables[table].name, values[column], index, column, limit,
+                        row.is_float16 ? "storage" : "wire");
+    }
+  }
+  return {};
 }
-
-Status check_finite(const JobLayout&, TableId, std::span<const int64_t>) { return {}; }
 
 Status check_request_size(size_t byte_count) {
   if (byte_count <= kMaxRequestBytes) return {};
@@ -73,14 +105,17 @@ Status check_request_size(size_t byte_count) {
 
 template <typename Value>
 Status UpdateBatch::add_updates(TableId table, std::span<const uint64_t> keys,
-                                std::span<const Value> values) {
-  RETURN_IF_ERROR(check_updates(table, keys.size(), values));
+                                std::span<const Value> values, uint32_t bit_count) {
+  RETURN_IF_ERROR(layout_->check_values(table, kValueTypeOf<Value>, keys.size(), values.size(),
+                                        /*is_update=*/true));
+  RETURN_IF_ERROR(check_updates(table, keys.size(), values, bit_count));
   RETURN_IF_ERROR(check_only_update(table, /*is_pulled=*/false));
-  auto& rows = std::get<UnsummedRows<Value>>(
-      unsummed_rows_.try_emplace(table, UnsummedRows<Value>()).first->second);
+  UnsummedRows<Value>& rows = std::get<UnsummedUpdates<Value>>(
+      unsummed_rows_.try_emplace(table, UnsummedUpdates<Value>()).first->second)[bit_count];
   // Summing whenever the buffer has doubled bounds its memory by the number of distinct keys.
-  if (rows.keys.size() >= std::max(kMinSummingKeyCount, 2 * rows.summed_key_count)) {
-    RETURN_IF_ERROR(sum_rows(table, rows));
+  if (rows.keys.size() >= 2 * rows.summed_key_count &&
+      (rows.keys.size() >= kMinSummingKeyCount || rows.values.size() >= kMinSummingValueCount)) {
+    RETURN_IF_ERROR(sum_rows(table, rows, bit_count));
   }
   rows.keys.insert(rows.keys.end(), keys.begin(), keys.end());
   rows.values.insert(rows.values.end(), values.begin(), values.end());
@@ -95,33 +130,16 @@ void UpdateBatch::set_last_pull(std::shared_ptr<const PullPlan> plan) {
 template <typename Value>
 Status UpdateBatch::add_pulled_updates(const PullPlan& plan, std::span<const Value> values) {
   const KeyPartition& partition = plan.get_partition();
+  RETURN_IF_ERROR(layout_->check_values(partition.get_table(), kValueTypeOf<Value>,
+                                        partition.get_key_count(), values.size(),
+                                        /*is_update=*/true));
   RETURN_IF_ERROR(check_updates(partition.get_table(), partition.get_key_count(), values));
   RETURN_IF_ERROR(check_only_update(partition.get_table(), /*is_pulled=*/true));
   if (partition.has_duplicates()) {
     UnsummedRows<Value> rows = {partition.decode_keys(), {values.begin(), values.end()}};
-    return encode_sums(partition.get_table(), rows);
+    return encode_sums(partition.get_table(), rows, /*bit_count=*/0);
   }
-  encode_updates(partition, values);
-  return {};
-}
-
-Status UpdateBatch::add_quantized_updates(TableId table, std::span<const uint64_t> keys,
-                                          std::span<const float> values, uint32_t bit_count) {
-  RETURN_IF_ERROR(layout_->check_quantization(table, bit_count));
-  RETURN_IF_ERROR(layout_->check_values(table, ValueType::kFloat32, keys.size(), values.size(),
-                                        /*is_update=*/true));
-  constexpr auto kOperation = protocol::Operation::kUpdateQuantized;
-  const size_t row_bytes =
-      layout_->rows[table].get_quantized_rows(kOperation, bit_count).get_row_bytes();
-  RETURN_IF_ERROR(check_request_size(keys.size() * (sizeof(uint64_t) + row_bytes)));
-  RETURN_IF_ERROR(check_magnitudes(*layout_, table, values, kMaxQuantizedBits));
-  const KeyPartition partition(table, keys, layout_->shard_count, row_bytes);
-  if (partition.has_duplicates()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a quantized update of table \"{}\" repeats a key; expected distinct keys",
-                      layout_->info.tables[table].name);
-  }
-  encode_quantized_rows(partition, kOperation, kOperation, bit_count, values);
+  encode_updates(partition, values, /*bit_count=*/0);
   return {};
 }
 
@@ -145,6 +163,7 @@ Status UpdateBatch::add_assignments(TableId table, std::span<const uint64_t> key
                       rows.size(), layout_->info.tables[table].name, keys.size(), row_bytes);
   }
   RETURN_IF_ERROR(check_request_size(keys.size_bytes() + rows.size()));
+  RETURN_IF_ERROR(check_assigned_values(*layout_, table, keys.size(), rows));
   AssignedRows& assigned = assigned_rows_[{table, operation}];
   const size_t min_bytes = kMinAssignedBytesPerShard * layout_->shard_count;
   if (assigned.keys.empty() && rows.size() >= min_bytes) {
@@ -205,34 +224,70 @@ void UpdateBatch::encode_assignments(TableId table, protocol::Operation operatio
 }
 
 template <typename Value>
-Status UpdateBatch::check_updates(TableId table, size_t key_count,
-                                  std::span<const Value> values) const {
-  RETURN_IF_ERROR(layout_->check_values(table, kValueTypeOf<Value>, key_count, values.size(),
-                                        /*is_update=*/true));
-  RETURN_IF_ERROR(
-      check_request_size(key_count * (sizeof(uint64_t) + layout_->rows[table].push_bytes)));
-  return check_finite(*layout_, table, values);
+Status UpdateBatch::check_updates(TableId table, size_t key_count, std::span<const Value> values,
+                                  uint32_t bit_count) const {
+  RETURN_IF_ERROR(bit_count == 0 ? layout_->check_table(table)
+                                 : layout_->check_quantization(table, bit_count));
+  const protocol::RowLayout& row = layout_->rows[table];
+  const size_t row_bytes =
+      bit_count == 0 ? row.push_bytes
+                     : row.get_quantized_rows(protocol::Operation::kUpdateQuantized, bit_count)
+                           .get_row_bytes();
+  RETURN_IF_ERROR(check_request_size(key_count * (sizeof(uint64_t) + row_bytes)));
+  return check_magnitudes(*layout_, table, key_count, values, bit_count);
 }
 
 template <typename Value>
-Status UpdateBatch::sum_rows(TableId table, UnsummedRows<Value>& rows) const {
+Status UpdateBatch::sum_rows(TableId table, UnsummedRows<Value>& rows, uint32_t bit_count) const {
   const size_t previous_key_count = rows.keys.size();
   sum_duplicate_keys(rows.keys, rows.values, layout_->rows[table].push_dimension);
   const bool has_sums = rows.keys.size() != previous_key_count || rows.summed_key_count != 0;
   rows.summed_key_count = rows.keys.size();
   // Finite values can have an infinite sum.
-  return has_sums ? check_updates<Value>(table, rows.keys.size(), rows.values) : Status();
+  return has_sums ? check_updates<Value>(table, rows.keys.size(), rows.values, bit_count)
+                  : Status();
 }
 
 template <typename Value>
-void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values) {
+void UpdateBatch::group_shared_keys(TableId table, UnsummedUpdates<Value>& updates) const {
+  if (updates.size() < 2) return;
+  absl::flat_hash_map<uint64_t, uint32_t> bit_counts;
+  for (const auto& [bit_count, rows] : updates) {  // In ascending order.
+    for (const uint64_t key : rows.keys) {
+      uint32_t& key_bit_count = bit_counts.try_emplace(key, bit_count).first->second;
+      if (key_bit_count != 0) key_bit_count = bit_count;
+    }
+  }
+  const size_t row_size = layout_->rows[table].push_dimension;
+  for (auto& [bit_count, rows] : updates) {
+    size_t kept_count = 0;
+    for (size_t index = 0; index < rows.keys.size(); ++index) {
+      const uint64_t key = rows.keys[index];
+      const Value* const row = &rows.values[index * row_size];
+      if (UnsummedRows<Value>& target = updates.at(bit_counts.at(key)); &target != &rows) {
+        target.keys.push_back(key);
+        target.values.insert(target.values.end(), row, row + row_size);
+      } else if (kept_count++ != index) {
+        rows.keys[kept_count - 1] = key;
+        std::copy_n(row, row_size, &rows.values[(kept_count - 1) * row_size]);
+      }
+    }
+    rows.keys.resize(kept_count);
+    rows.values.resize(kept_count * row_size);
+  }
+}
+
+template <typename Value>
+void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const Value> values,
+                                 uint32_t bit_count) {
   const protocol::RowLayout& row = layout_->rows[partition.get_table()];
   if constexpr (std::is_same_v<Value, float>) {
-    if (row.push_bit_count != 0) {
-      return encode_quantized_rows(partition, protocol::Operation::kUpdate,
-                                   row.has_dithered_wire ? protocol::Operation::kUpdateDithered
-                                                         : protocol::Operation::kUpdateQuantized,
-                                   row.push_bit_count, values);
+    if (bit_count != 0 || row.push_bit_count != 0) {
+      return encode_quantized_rows(partition,
+                                   bit_count == 0 && row.has_dithered_wire
+                                       ? protocol::Operation::kUpdateDithered
+                                       : protocol::Operation::kUpdateQuantized,
+                                   bit_count != 0 ? bit_count : row.push_bit_count, values);
     }
   }
   encode_rows(partition, protocol::Operation::kUpdate, row.push_bytes,
@@ -240,7 +295,7 @@ void UpdateBatch::encode_updates(const KeyPartition& partition, std::span<const 
 }
 
 template <typename Value>
-Status UpdateBatch::encode_sums(TableId table, UnsummedRows<Value>& rows) {
+Status UpdateBatch::encode_sums(TableId table, UnsummedRows<Value>& rows, uint32_t bit_count) {
   const auto pull = last_pulls_.find(table);
   const auto matches_pull = [&] {
     return pull != last_pulls_.end() && rows.summed_key_count == 0 &&
@@ -248,13 +303,13 @@ Status UpdateBatch::encode_sums(TableId table, UnsummedRows<Value>& rows) {
            pull->second->get_partition().matches_keys(rows.keys);
   };
   if (matches_pull()) {
-    encode_updates<Value>(pull->second->get_partition(), rows.values);
+    encode_updates<Value>(pull->second->get_partition(), rows.values, bit_count);
     return {};
   }
-  RETURN_IF_ERROR(sum_rows(table, rows));
+  RETURN_IF_ERROR(sum_rows(table, rows, bit_count));
   encode_updates<Value>(
       KeyPartition(table, rows.keys, layout_->shard_count, layout_->rows[table].pull_bytes),
-      rows.values);
+      rows.values, bit_count);
   return {};
 }
 
@@ -272,22 +327,21 @@ void UpdateBatch::encode_rows(const KeyPartition& partition, protocol::Operation
 }
 
 void UpdateBatch::encode_quantized_rows(const KeyPartition& partition,
-                                        protocol::Operation operation,
-                                        protocol::Operation wire_operation, uint32_t bit_count,
+                                        protocol::Operation operation, uint32_t bit_count,
                                         std::span<const float> values) {
   const protocol::QuantizedRows rows =
-      layout_->rows[partition.get_table()].get_quantized_rows(wire_operation, bit_count);
+      layout_->rows[partition.get_table()].get_quantized_rows(operation, bit_count);
   const uint64_t first_seed = base::mix64(rounding_seed_ + encoded_rows_.size());
   const auto write_rows = [&](RowRange<std::byte> range) {
     gather_quantized_rows(rows, values.data(), partition.get_indexes(range),
                           first_seed + range.first_key_index, range.rows);
   };
-  const BlockFormat format = {.operation = wire_operation,
+  const BlockFormat format = {.operation = operation,
                               .row_bytes = rows.get_row_bytes(),
                               .bit_count = static_cast<uint8_t>(bit_count),
                               .first_seed = first_seed};
   encoded_rows_.push_back(
-      {partition.get_table(), operation,
+      {partition.get_table(), protocol::Operation::kUpdate,
        partition.get_key_count() * (sizeof(uint64_t) + format.row_bytes),
        partition.get_slices().encode_writes({&format, 1}, write_rows, parallelism_)});
 }
@@ -305,7 +359,11 @@ Status UpdateBatch::check_only_update(TableId table, bool is_pulled) const {
 // Follows the templates that it calls; otherwise Clang 14 does not instantiate them.
 Result<std::vector<base::Buffer>> UpdateBatch::encode_slices() && {
   for (auto& [table, variant] : unsummed_rows_) {
-    const auto encode_table = [&, table = table](auto& rows) { return encode_sums(table, rows); };
+    const auto encode_table = [&, table = table](auto& updates) -> Status {
+      group_shared_keys(table, updates);
+      for (auto& [bit_count, rows] : updates) RETURN_IF_ERROR(encode_sums(table, rows, bit_count));
+      return {};
+    };
     RETURN_IF_ERROR(std::visit(encode_table, variant));
   }
   for (const auto& [target, assigned] : assigned_rows_) {
@@ -346,10 +404,11 @@ Result<std::vector<base::Buffer>> UpdateBatch::encode_slices() && {
   return slices;
 }
 
+template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>, std::span<const float>,
+                                         uint32_t);
 template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>,
-                                         std::span<const float>);
-template Status UpdateBatch::add_updates(TableId, std::span<const uint64_t>,
-                                         std::span<const int64_t>);
+                                         std::span<const int64_t>, uint32_t);
+template Status UpdateBatch::check_updates(TableId, size_t, std::span<const float>, uint32_t) const;
 template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const float>);
 template Status UpdateBatch::add_pulled_updates(const PullPlan&, std::span<const int64_t>);
 

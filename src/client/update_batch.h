@@ -23,8 +23,16 @@ class UpdateBatch {
   void set_parallelism(base::Parallelism parallelism) { parallelism_ = parallelism; }
   base::Parallelism get_parallelism() const { return parallelism_; }
 
+  // bit_count is as in Unit::update_quantized, or 0 for the table's wire. All updates of a key are
+  // summed. The sum takes the table's wire if any of them does, and else their largest bit_count.
   template <typename Value>
-  Status add_updates(TableId table, std::span<const uint64_t> keys, std::span<const Value> values);
+  Status add_updates(TableId table, std::span<const uint64_t> keys, std::span<const Value> values,
+                     uint32_t bit_count = 0);
+
+  // Returns the error of add_updates for these values, whose rows may lack their occurrence counts.
+  template <typename Value>
+  Status check_updates(TableId table, size_t key_count, std::span<const Value> values,
+                       uint32_t bit_count = 0) const;
 
   // Lets the updates of its table reuse the encoded keys of plan, if they have the same keys.
   void set_last_pull(std::shared_ptr<const PullPlan> plan);
@@ -32,10 +40,6 @@ class UpdateBatch {
   // Updates the keys of plan, as the table's only update.
   template <typename Value>
   Status add_pulled_updates(const PullPlan& plan, std::span<const Value> values);
-
-  // See Unit::update_quantized. seed decides the rounding.
-  Status add_quantized_updates(TableId table, std::span<const uint64_t> keys,
-                               std::span<const float> values, uint32_t bit_count);
 
   // Takes the result of KeySlices::encode_writes as the table's only update.
   Status add_encoded_updates(TableId table, std::vector<base::Buffer> slices);
@@ -80,6 +84,10 @@ class UpdateBatch {
     size_t summed_key_count = 0;  // The size of keys after the last summing.
   };
 
+  // One table's updates by their bit_count.
+  template <typename Value>
+  using UnsummedUpdates = std::map<uint32_t, UnsummedRows<Value>>;
+
   // The rows of consecutive small assignments, which share their blocks.
   struct AssignedRows {
     std::vector<uint64_t> keys;
@@ -87,27 +95,27 @@ class UpdateBatch {
   };
 
   template <typename Value>
-  Status check_updates(TableId table, size_t key_count, std::span<const Value> values) const;
+  Status sum_rows(TableId table, UnsummedRows<Value>& rows, uint32_t bit_count) const;
+  // Moves all updates of each key to the rows of one bit_count.
   template <typename Value>
-  Status sum_rows(TableId table, UnsummedRows<Value>& rows) const;
+  void group_shared_keys(TableId table, UnsummedUpdates<Value>& updates) const;
   template <typename Value>
-  Status encode_sums(TableId table, UnsummedRows<Value>& rows);
+  Status encode_sums(TableId table, UnsummedRows<Value>& rows, uint32_t bit_count);
   template <typename Value>
-  void encode_updates(const KeyPartition& partition, std::span<const Value> values);
+  void encode_updates(const KeyPartition& partition, std::span<const Value> values,
+                      uint32_t bit_count);
   void encode_assignments(TableId table, protocol::Operation operation,
                           std::span<const uint64_t> keys, std::span<const std::byte> rows);
   void encode_rows(const KeyPartition& partition, protocol::Operation operation,
                    uint32_t wire_row_bytes, bool is_bfloat16, std::span<const std::byte> rows);
-  // operation is that of the EncodedRows, and wire_operation that of the blocks.
   void encode_quantized_rows(const KeyPartition& partition, protocol::Operation operation,
-                             protocol::Operation wire_operation, uint32_t bit_count,
-                             std::span<const float> values);
+                             uint32_t bit_count, std::span<const float> values);
   Status check_only_update(TableId table, bool is_pulled) const;
 
   const JobLayout* layout_;
   base::Parallelism parallelism_;
   uint64_t rounding_seed_;
-  std::map<TableId, std::variant<UnsummedRows<float>, UnsummedRows<int64_t>>> unsummed_rows_;
+  std::map<TableId, std::variant<UnsummedUpdates<float>, UnsummedUpdates<int64_t>>> unsummed_rows_;
   std::map<std::pair<TableId, protocol::Operation>, AssignedRows> assigned_rows_;
   std::map<TableId, UnsummedRows<float>> renewed_rows_;
   std::vector<EncodedRows> encoded_rows_;

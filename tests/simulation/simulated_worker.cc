@@ -23,7 +23,7 @@ void add_window_updates(const client::JobLayout& layout, protocol::AttemptId att
   std::vector<float> markers(marker.begin(), marker.end());
   markers.insert(markers.end(), marker.begin(), marker.end());
   SPOTPS_CHECK(
-      batch.add_quantized_updates(kExactWindowTable, keys, markers, kWindowMarkerBitCount).ok());
+      batch.add_updates<float>(kExactWindowTable, keys, markers, kWindowMarkerBitCount).ok());
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 """The rows of a Dense module's buffers. This is a stored format; see docs/model-format.md.
 
 A buffer is a sequence of groups, each of which is decoded on its own. A pull may return two shards
-as of different commits, so a group lies in one row, or else all the rows lie in one shard.
+as of different commits, so all the rows lie in one shard.
 """
 
 from __future__ import annotations
@@ -13,12 +13,13 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from spotps.torch.dense_rows import FIRST_BUFFER_KEY, Values, invert_mix, make_keys
+from spotps.torch.dense_rows import FIRST_BUFFER_HASH, Values, invert_mix, make_keys
 
 # Tables hold only finite values. A group of float32 values therefore ends with a bit mask of those
 # that are not finite, which are stored without this bit. Types other than float32 and float64 are
-# stored byte by byte.
+# stored byte by byte, and so are all types in a table of 2-byte values, which hold a byte exactly.
 HIGHEST_EXPONENT_BIT = np.uint32(1 << 30)
+FLOAT_TYPES = (np.float32, np.float64)
 MAX_GROUP_FLOAT_COUNT = 8
 # A float64 is three normal float32 values: its sign with the high 23 bits of its fraction, the low
 # 29 bits, and its exponent. wire=bfloat16 then rounds only the fraction, as for a float32.
@@ -56,23 +57,23 @@ def decode_float64_groups(groups: Values) -> NDArray[np.float64]:
     return values.reshape(-1)
 
 
-def encode_groups(array: NDArray[Any], group_size: int) -> Values:
+def encode_groups(array: NDArray[Any], group_size: int, is_bytewise: bool) -> Values:
+    if is_bytewise or array.dtype not in FLOAT_TYPES:
+        return array.view(np.uint8).reshape(-1, group_size).astype(np.float32)
     if array.dtype == np.float64:
         return encode_float64_groups(array)
-    if array.dtype != np.float32:
-        return array.view(np.uint8).reshape(-1, group_size).astype(np.float32)
     floats = np.pad(array, (0, -len(array) % (group_size - 1))).reshape(-1, group_size - 1)
     is_nonfinite = ~np.isfinite(floats)
     floats.view(np.uint32)[is_nonfinite] ^= HIGHEST_EXPONENT_BIT
     return np.hstack([floats, np.packbits(is_nonfinite, axis=1, bitorder="little")])
 
 
-def decode_groups(groups: Values, dtype: np.dtype[Any]) -> NDArray[Any]:
+def decode_groups(groups: Values, dtype: np.dtype[Any], is_bytewise: bool) -> NDArray[Any]:
     """The inverse of encode_groups, with its padding."""
+    if is_bytewise or dtype not in FLOAT_TYPES:
+        return groups.astype(np.uint8).reshape(-1).view(dtype)
     if dtype == np.float64:
         return decode_float64_groups(groups)
-    if dtype != np.float32:
-        return groups.astype(np.uint8).reshape(-1).view(dtype)
     max_float = np.finfo(np.float32).max  # wire=bfloat16 rounds it to infinity.
     floats: Values = groups[:, :-1].clip(-max_float, max_float)
     is_nonfinite = np.unpackbits(groups[:, -1:].astype(np.uint8), axis=1, count=floats.shape[1],
@@ -98,24 +99,26 @@ class BufferLayout:
     """The positions of buffers that are stored with dtypes."""
 
     def __init__(self, buffers: Mapping[str, torch.Tensor], dtypes: Sequence[np.dtype[Any]],
-                 dimension: int) -> None:
+                 dimension: int, is_bytewise: bool) -> None:
         self.dtypes = dict(zip(buffers, dtypes))
+        self.is_bytewise = is_bytewise
         self._dimension = dimension
         self._sizes = {name: tensor.numel() for name, tensor in buffers.items()}
         self._positions = {}
         offset = 0
         for name, dtype in self.dtypes.items():
             group_count, group_size = self._sizes[name], dtype.itemsize
-            if dtype == np.float32:
+            if dtype == np.float32 and not is_bytewise:
                 float_count = min(max(dimension - 1, 1), MAX_GROUP_FLOAT_COUNT)
                 group_count, group_size = -(-group_count // float_count), float_count + 1
-            elif dtype == np.float64:
+            elif dtype == np.float64 and not is_bytewise:
                 group_size = FLOAT64_GROUP_SIZE
             self._positions[name] = place_groups(group_count, group_size, offset, dimension)
             offset = int(self._positions[name].max(initial=offset - 1)) + 1
-        self.keys = make_keys(FIRST_BUFFER_KEY, offset, dimension)
-        if any(positions.shape[1] > dimension for positions in self._positions.values()):
-            self.keys = invert_mix(self.keys)
+        self.keys = invert_mix(make_keys(FIRST_BUFFER_HASH, offset, dimension))
+
+    def has_group_wider_than_row(self) -> bool:
+        return any(positions.shape[1] > self._dimension for positions in self._positions.values())
 
     def list_row_indexes(self, names: Iterable[str]) -> NDArray[Any]:
         """Returns the indexes of the rows that have values of the named buffers."""
@@ -130,13 +133,14 @@ class BufferLayout:
         for name, tensor in buffers.items():
             positions = self._positions[name]
             rows.reshape(-1)[positions] = encode_groups(self._convert_to_stored_type(name, tensor),
-                                                        positions.shape[1])
+                                                        positions.shape[1], self.is_bytewise)
         return rows
 
     def load_buffers(self, buffers: Mapping[str, torch.Tensor], rows: Values) -> None:
         """Copies the rows of keys into buffers."""
         for name, tensor in buffers.items():
-            array = decode_groups(rows.take(self._positions[name]), self.dtypes[name])
+            array = decode_groups(rows.take(self._positions[name]), self.dtypes[name],
+                                  self.is_bytewise)
             tensor.detach().copy_(torch.from_numpy(array[:self._sizes[name]]).view(tensor.shape))
 
     def _convert_to_stored_type(self, name: str, tensor: torch.Tensor) -> NDArray[Any]:

@@ -10,7 +10,8 @@ Values = NDArray[np.float32]
 FIRST_PARAMETER_KEY = 1 << 32
 FIRST_VERSION_2_BUFFER_KEY = 2 << 32
 FIRST_HEADER_KEY = 3 << 32
-FIRST_BUFFER_KEY = 4 << 32
+FIRST_VERSION_3_BUFFER_KEY = 4 << 32
+FIRST_BUFFER_HASH = 5 << 32
 
 
 def make_keys(first_key: int, value_count: int, dimension: int) -> Keys:

@@ -34,6 +34,7 @@ Output = TypeVar("Output")
 class Lookup:
     keys: Keys  # Distinct.
     count_occurrences: Callable[[], NDArray[Any]]  # Of each key in the module's input.
+    is_frozen: bool = False  # The parameter required no gradient.
     # Of keys in the parameter. Set once a backward pass has reached the lookup.
     row_indexes: NDArray[np.int64] | None = None
 
@@ -92,7 +93,7 @@ class SparseModule(TableModule):
         if keys is None or len(keys) == 0:
             keys, values = np.empty(0, np.uint64), make_spare_rows(dimension)
         else:
-            values = rows[self.table].copy()  # Modules may share a table.
+            values = rows[self.table]
         self._rows = UnitRows(self.table, self.table_rows, keys, values)
 
     def detach_source(self) -> None:
@@ -104,11 +105,12 @@ class SparseModule(TableModule):
 
     def buffer_updates(self, unit: Unit) -> None:
         rows = self._get_unit_rows()
-        if rows.parameter.grad is None:
-            rows.warn_of_missed_lookups()
-            for lookup in self._lookups:
+        rows.check_values()
+        for lookup in self._lookups:
+            if lookup.is_frozen or rows.parameter.grad is None:
                 self._buffer_lookup(unit, lookup, functools.partial(renew_rows, unit),
                                     np.empty((len(lookup.keys), 0)))
+        if rows.parameter.grad is None:
             return
         gradients = rows.parameter.grad.detach().to_dense()[:len(rows.keys)].float().cpu().numpy()
         table = unit.job.tables[self.table]
@@ -158,10 +160,10 @@ class SparseModule(TableModule):
         if not isinstance(source, Unit):
             return torch.from_numpy(source[self.table].lookup(keys))
         rows = self._get_unit_rows()
-        lookup = Lookup(keys, count_occurrences)
+        lookup = Lookup(keys, count_occurrences, is_frozen=not rows.parameter.requires_grad)
         self._lookups.append(lookup)
         pull_rows = functools.partial(source.pull, self.table)
-        if not torch.is_grad_enabled() or not rows.parameter.requires_grad:
+        if not torch.is_grad_enabled() or lookup.is_frozen:
             return rows.read_rows(keys, pull_rows)
         values, row_indexes = rows.track_rows(keys, pull_rows)
         values.register_hook(lambda _: setattr(lookup, "row_indexes", row_indexes))

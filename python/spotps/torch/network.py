@@ -11,11 +11,10 @@ import torch
 from numpy.typing import NDArray
 
 from spotps.cluster import Table
-from spotps.job_info import find_table
 from spotps.model import Model
+from spotps.torch.atomic_updates import buffer_atomically
 from spotps.torch.dense import Dense
-from spotps.torch.table_module import (QUANTIZED_BIT_COUNT, ROWS_NAME, TableModule,
-                                       list_stored_parameters)
+from spotps.torch.table_module import ROWS_NAME, TableModule, list_stored_parameters
 from spotps.unit import Unit
 
 
@@ -81,38 +80,21 @@ def allow_single_row(network: torch.nn.Module, cleanup: contextlib.ExitStack) ->
 def pull_known_rows(modules: list[TableModule], unit: Unit) -> list[dict[str, NDArray[Any]]]:
     """Returns the rows of each module's known keys by table. It pulls each row once."""
     module_keys = [module.list_known_keys(unit) for module in modules]
-    known_keys: dict[str, tuple[NDArray[np.uint64], int]] = {}
+    known_keys: dict[str, NDArray[np.uint64]] = {}
     for module, keys in zip(modules, module_keys):
         if keys is None:
             continue
-        if module.table in known_keys and known_keys[module.table][0] is not keys:
-            keys = np.union1d(known_keys[module.table][0], keys)
-        known_keys[module.table] = keys, module.count_quantized_keys(unit)
-    rows = pull_tables(known_keys, unit)
+        if module.table in known_keys and known_keys[module.table] is not keys:
+            keys = np.union1d(known_keys[module.table], keys)
+        known_keys[module.table] = keys
+    rows = unit.pull_tables(known_keys)
 
     def select_rows(table: str, keys: NDArray[np.uint64]) -> NDArray[Any]:
-        table_keys = known_keys[table][0]
+        table_keys = known_keys[table]
         return rows[table] if keys is table_keys else rows[table][np.searchsorted(table_keys, keys)]
 
     return [{} if keys is None else {module.table: select_rows(module.table, keys)}
             for module, keys in zip(modules, module_keys)]
-
-
-def pull_tables(known_keys: dict[str, tuple[NDArray[np.uint64], int]],
-                unit: Unit) -> dict[str, NDArray[Any]]:
-    """Pulls in one round trip. known_keys has each table's keys and its count of quantized ones."""
-    rows, requests, outputs = {}, [], []
-    for name, (keys, quantized_count) in known_keys.items():
-        table = find_table(unit.job.tables, name)
-        rows[name] = np.empty((len(keys), table.dimension), table.dtype)
-        for part, bit_count in [(slice(quantized_count), QUANTIZED_BIT_COUNT),
-                                (slice(quantized_count, None), 0)]:
-            if len(keys[part]) > 0:
-                requests.append((name, keys[part], bit_count))
-                outputs.append(rows[name][part])
-    for pull, output in zip(unit._start_pulls(requests), outputs):
-        pull._native_pull.wait(output)
-    return rows
 
 
 @contextlib.contextmanager
@@ -141,8 +123,9 @@ def train_unit(network: torch.nn.Module, unit: Unit) -> Iterator[None]:
                 if network.get_buffer(name).any():
                     raise ValueError(f"buffer {name!r} is in no table, and training changes it; "
                                      "wrap its module in spotps.torch.Dense")
-            for module in modules:
-                module.buffer_updates(unit)
+            with buffer_atomically(unit) as recording_unit:
+                for module in modules:
+                    module.buffer_updates(recording_unit)
 
 
 def attach_model(network: torch.nn.Module, model: Model) -> None:

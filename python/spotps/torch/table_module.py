@@ -11,11 +11,13 @@ from numpy.typing import NDArray
 from spotps.cluster import Table
 from spotps.errors import Error
 from spotps.model import Model
+from spotps.torch.dense_rows import Values
 from spotps.unit import Unit
 
 # The name of the parameter that has a unit's rows of a sparse table.
 ROWS_NAME = "table_rows"
-QUANTIZED_BIT_COUNT = 8
+# A parameter that was perturbed and restored may differ by this many rounding errors.
+MAX_ROUNDING_ERROR_COUNT = 4
 
 
 def list_stored_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
@@ -24,6 +26,29 @@ def list_stored_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parame
                if isinstance(submodule, TableModule)}
     return {name: parameter for name, parameter in module.named_parameters()
             if id(parameter) not in row_ids}
+
+
+def copy_values(tensor: torch.Tensor) -> Values:
+    values: Values = tensor.detach().to("cpu", torch.float32, copy=True).numpy()
+    return values
+
+
+def check_unchanged(table: str, name: str, parameter: torch.Tensor, pulled_values: Values) -> None:
+    """Raises ValueError unless parameter has pulled_values.
+
+    A change cannot be stored: its assignment would undo the steps of concurrent units.
+    """
+    values = parameter.detach().to("cpu", torch.float32).numpy()
+    if np.array_equal(values, pulled_values):
+        return
+    epsilon = max(torch.finfo(parameter.dtype).eps, torch.finfo(torch.float32).eps)
+    magnitude = abs(pulled_values).max(initial=1, where=np.isfinite(pulled_values))
+    if values.shape != pulled_values.shape or not np.allclose(
+            values, pulled_values, 0, MAX_ROUNDING_ERROR_COUNT * epsilon * magnitude, True):
+        raise ValueError(
+            f"parameter {name!r} of table {table!r} was changed inside train_unit, but only its "
+            "gradient is stored; keep such state in a buffer, apply a constraint such as max_norm "
+            "to the output, and initialize parameters before the first unit")
 
 
 class TableModule(torch.nn.Module):
@@ -44,10 +69,6 @@ class TableModule(torch.nn.Module):
     def list_known_keys(self, unit: Unit) -> NDArray[np.uint64] | None:
         """Returns the keys that can be pulled before the forward pass, if any."""
         return None
-
-    def count_quantized_keys(self, unit: Unit) -> int:
-        """Returns how many of the first known keys are pulled with QUANTIZED_BIT_COUNT bits."""
-        return 0
 
     def attach_unit(self, unit: Unit, rows: dict[str, NDArray[Any]]) -> None:
         """Makes the module read through unit. rows has those of the known keys, by table."""

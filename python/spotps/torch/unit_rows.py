@@ -2,10 +2,7 @@
 
 from __future__ import annotations
 
-import functools
 import threading
-import warnings
-import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -15,10 +12,8 @@ from numpy.typing import NDArray
 
 from spotps.errors import Error
 from spotps.torch.dense_rows import Keys, Values
-
-
-def pad_rows(tensor: torch.Tensor, row_count: int) -> torch.Tensor:
-    return torch.nn.functional.pad(tensor.detach(), (0, 0, 0, row_count - len(tensor)))
+from spotps.torch.row_parameter import GradientPath, RowParameter, pad_rows, view_functions
+from spotps.torch.table_module import ROWS_NAME, check_unchanged
 
 
 class SelectRows(torch.autograd.Function):
@@ -48,39 +43,40 @@ class SelectRows(torch.autograd.Function):
 class UnitRows:
     """Row i of parameter belongs to keys[i]. Further rows are spare, and it grows if they run out.
 
-    Autograd adds to a parameter's gradient in an accumulator node, which expects one shape. So
-    growth starts a new accumulator, and pads the gradients that reach the earlier ones.
+    values has the rows of keys and the first spare rows, and is not modified.
     """
 
     def __init__(self, table: str, parameter: torch.nn.Parameter, keys: Keys,
                  values: Values) -> None:
         self.parameter = parameter
         self.keys = keys
+        self._pulled_values = [values[:len(keys)]]
         self._sorted_index: tuple[Keys, NDArray[np.int64]] | None = None  # Keys and their rows.
         self._table = table
         self._is_closed = False
-        self._has_earlier_lookups = False  # From before a growth.
-        self._has_accumulated = False
-        self._lock = threading.RLock()  # Accumulators do not exclude each other.
-        self._accumulator: Any = None
+        self._lock = threading.RLock()  # Excludes growth during an accumulation.
+        self._path: GradientPath | None = None
         self._chain_end: torch.Tensor | None = None  # The source of the next SelectRows.
-        self._hooks: weakref.WeakSet[Any] = weakref.WeakSet()  # One for each live accumulator.
         parameter.grad = None
         with torch.inference_mode(parameter.is_inference()):
-            self._replace_values(torch.from_numpy(values).to(parameter.device))
-        if parameter.requires_grad and torch.is_grad_enabled() and not parameter.is_inference():
-            self._view_parameter()  # A penalty may use the parameter without any lookup.
+            # After a change of dtype, as in Module.to, autograd creates a new accumulator.
+            parameter.data = parameter.new_empty(0, dtype=torch.complex64)
+            parameter.data = torch.from_numpy(values.copy()).to(parameter.device)
+        self._parameter_class = type(parameter)
+        parameter.__class__ = RowParameter
+        view_functions[id(parameter)] = self._view_parameter
 
     def close(self) -> None:
         self._is_closed = True
-        self._accumulator = self._chain_end = None
+        self._path = self._chain_end = None
+        view_functions.pop(id(self.parameter), None)
+        self.parameter.__class__ = self._parameter_class
 
-    def warn_of_missed_lookups(self) -> None:
-        """Call it at the unit's end. A pass that missed all lookups looks like no pass at all."""
-        if self._has_earlier_lookups and not self._has_accumulated:
-            warnings.warn(f"no backward pass reached table {self._table!r}, whose parameter has "
-                          "grown between lookups; backward(inputs=...) misses the earlier ones, so "
-                          "call backward() without inputs, or look up all IDs in one call")
+    def check_values(self) -> None:
+        """Raises ValueError if the program has changed a row."""
+        pulled_values = self._pulled_values
+        check_unchanged(self._table, ROWS_NAME, self.parameter.detach()[:len(self.keys)],
+                        np.concatenate(pulled_values) if pulled_values[1:] else pulled_values[0])
 
     def read_rows(self, keys: Keys, pull_rows: Callable[[Keys], Values]) -> torch.Tensor:
         """Returns the rows of keys without a gradient, and adds none to the parameter."""
@@ -106,8 +102,6 @@ class UnitRows:
                     rows if self._chain_end is None else self._chain_end,
                     torch.from_numpy(indexes).to(rows.device))
                 rows = rows.view_as(rows)  # A hook of SelectRows would run for later lookups too.
-            if len(self._hooks) > 1:
-                rows = self._check_passes(rows)
             return rows.float().cpu(), indexes
 
     def _get_sorted_index(self) -> tuple[Keys, NDArray[np.int64]]:
@@ -130,8 +124,9 @@ class UnitRows:
         """Returns the indexes of the new rows."""
         start, end = len(self.keys), len(self.keys) + len(keys)
         if end > len(self.parameter):
-            self._grow_parameter(max(end + end // 4, 2 * len(self.parameter)))
+            self._grow_parameter(end)
         self.parameter.data[start:end] = torch.from_numpy(values)
+        self._pulled_values.append(values)
         if self._sorted_index is not None:
             sorted_keys, indexes = self._sorted_index
             order = np.argsort(keys)
@@ -141,58 +136,44 @@ class UnitRows:
         self.keys = np.concatenate([self.keys, keys])
         return np.arange(start, end)
 
-    def _replace_values(self, values: torch.Tensor) -> None:
-        # After a change of dtype, as in Module.to, autograd creates a new accumulator.
-        self.parameter.data = values.new_empty(0, dtype=torch.complex64)
-        self.parameter.data = values
+    def _grow_parameter(self, min_row_count: int) -> None:
+        values = self.parameter.detach()
+        if self._path is None:
+            row_count = max(min_row_count + min_row_count // 4, 2 * len(values))
+        else:
+            row_count = min(count for count in self._path.row_counts if count >= min_row_count)
+        # A penalty that has saved the values would miss the new rows. This makes its pass raise.
+        values[:0].zero_()
+        self.parameter.data = pad_rows(values, row_count)
         self._chain_end = None
-
-    def _grow_parameter(self, row_count: int) -> None:
-        self._view_parameter()  # A penalty may have used the parameter before any lookup.
-        self._replace_values(pad_rows(self.parameter, row_count))
-        self._has_earlier_lookups |= len(self.keys) > 0
         if self.parameter.grad is not None:
-            self.parameter.grad.data = pad_rows(self.parameter.grad, row_count)
+            self.parameter.grad.data = pad_rows(self.parameter.grad.detach(), row_count)
 
     def _view_parameter(self) -> torch.Tensor:
-        """Returns a view of the parameter, whose accumulator has the hooks of this object."""
-        view = self.parameter.view_as(self.parameter)
-        view_node: Any = view.grad_fn
-        if (accumulator := view_node.next_functions[0][0]) is not self._accumulator:
-            self._accumulator = accumulator
-            hook = functools.partial(self._start_accumulation)
-            self._hooks.add(hook)
-            accumulator.register_prehook(hook)
-            accumulator.register_hook(self._finish_accumulation)
-        return view
+        """Returns the parameter's values for one differentiable use."""
+        with self._lock:
+            if self._path is None or not self._path.is_current():
+                self._path, self._chain_end = GradientPath(self.parameter), None
+                self._path.join_node.register_prehook(self._check_open)
+                accumulator = self._path.join_node.next_functions[0][0]
+                accumulator.register_prehook(self._start_accumulation)
+                accumulator.register_hook(self._finish_accumulation)
+            return self._path.view_parameter()
 
-    def _start_accumulation(self, gradients: tuple[torch.Tensor | None]) -> None:
+    def _check_open(self, _: Any) -> None:
         if self._is_closed:
             raise Error(f"backward() reaches rows of table {self._table!r} after their train_unit "
                         "has ended; call it inside that block")
+
+    def _start_accumulation(self, gradients: tuple[torch.Tensor | None]) -> None:
         self._lock.acquire()
-        self._has_accumulated = True
         self._chain_end = None  # Later passes need not traverse the lookups of this one.
+        # Another thread's lookup may have made the parameter grow.
         if gradients[0] is not None and len(gradients[0]) < len(self.parameter):
-            gradients[0].data = pad_rows(gradients[0], len(self.parameter))
+            gradients[0].data = pad_rows(gradients[0].detach(), len(self.parameter))
 
     def _finish_accumulation(self, *_: Any) -> None:
         # A penalty's gradient of the spare rows may be NaN, and would count in a clipped norm.
         if (gradient := self.parameter.grad) is not None and not gradient.is_sparse:
             gradient.data[len(self.keys):] = 0
         self._lock.release()
-
-    def _check_passes(self, rows: torch.Tensor) -> torch.Tensor:
-        """Returns rows that refuse a pass with inputs=, which would skip earlier accumulators."""
-        # Only a pass without inputs= reaches this leaf, and does so before it reaches rows.
-        probe = rows.new_zeros((), requires_grad=True)
-
-        def check_pass(_: torch.Tensor) -> None:
-            if probe.grad is None and len(self._hooks) > 1:
-                raise Error(f"the parameter of table {self._table!r} has grown between lookups, so "
-                            "backward(inputs=...) and torch.autograd.grad() would miss the earlier "
-                            "ones; call backward() without inputs, or look up all IDs in one call")
-            probe.grad = None
-
-        rows.register_hook(check_pass)
-        return rows + probe

@@ -18,6 +18,10 @@ struct EncodedAccess {
   // slices is a result of KeySlices::encode_writes.
   static Status update(Unit& unit, TableId table, std::vector<base::Buffer> slices);
 
+  // See UpdateBatch::check_updates.
+  static Status check_update(const Unit& unit, TableId table, size_t key_count,
+                             std::span<const float> values, uint32_t bit_count);
+
   // Lets the unit's later pulls and updates convert quantized rows on these threads, which must
   // outlive those calls and the waits for the pulls.
   static void set_parallelism(Unit& unit, base::Parallelism parallelism);

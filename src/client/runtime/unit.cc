@@ -68,6 +68,17 @@ Status append_counts(client::UnitState& state, TableId table, std::span<const ui
                                add_rows);
 }
 
+Status add_float_updates(client::UnitState& state, TableId table, std::span<const uint64_t> keys,
+                         std::span<const float> values, uint32_t bit_count) {
+  RETURN_IF_ERROR(check_open(state));
+  RETURN_IF_ERROR(state.runtime->get_layout().check_table(table));
+  const auto add_rows = [&](std::span<const float> rows) {
+    return state.updates.add_updates(table, keys, rows, bit_count);
+  };
+  if (!lacks_counts(state, table, keys.size(), values.size())) return add_rows(values);
+  return append_counts(state, table, keys, values, add_rows);
+}
+
 // Returns the indexes in the run of the units whose predictions are measured.
 std::vector<size_t> list_measured_units(const Unit& unit, const JobInfo& job) {
   const uint64_t first_unit = unit.get_clock() * job.partition_count + unit.get_partition();
@@ -94,6 +105,12 @@ Result<client::PulledValues> client::EncodedAccess::pull(Unit& unit, const KeySl
 Status client::EncodedAccess::update(Unit& unit, TableId table, std::vector<base::Buffer> slices) {
   RETURN_IF_ERROR(check_open(*unit.state_));
   return unit.state_->updates.add_encoded_updates(table, std::move(slices));
+}
+
+Status client::EncodedAccess::check_update(const Unit& unit, TableId table, size_t key_count,
+                                           std::span<const float> values, uint32_t bit_count) {
+  RETURN_IF_ERROR(check_open(*unit.state_));
+  return unit.state_->updates.check_updates(table, key_count, values, bit_count);
 }
 
 void client::EncodedAccess::set_parallelism(Unit& unit, base::Parallelism parallelism) {
@@ -260,13 +277,7 @@ Result<std::vector<PendingPull>> Unit::start_pulls(std::span<const TableKeys> re
 }
 
 Status Unit::update(TableId table, std::span<const uint64_t> keys, std::span<const float> values) {
-  RETURN_IF_ERROR(check_open(*state_));
-  RETURN_IF_ERROR(state_->runtime->get_layout().check_table(table));
-  const auto add_rows = [&](std::span<const float> rows) {
-    return state_->updates.add_updates(table, keys, rows);
-  };
-  if (!lacks_counts(*state_, table, keys.size(), values.size())) return add_rows(values);
-  return append_counts(*state_, table, keys, values, add_rows);
+  return add_float_updates(*state_, table, keys, values, /*bit_count=*/0);
 }
 
 Status Unit::update(TableId table, std::span<const uint64_t> keys,
@@ -294,8 +305,8 @@ Status Unit::update_pulled(const PendingPull& pull, std::span<const int64_t> val
 
 Status Unit::update_quantized(TableId table, std::span<const uint64_t> keys,
                               std::span<const float> values, uint32_t bit_count) {
-  RETURN_IF_ERROR(check_open(*state_));
-  return state_->updates.add_quantized_updates(table, keys, values, bit_count);
+  RETURN_IF_ERROR(state_->runtime->get_layout().check_quantization(table, bit_count));
+  return add_float_updates(*state_, table, keys, values, bit_count);
 }
 
 Status Unit::assign(TableId table, std::span<const uint64_t> keys,

@@ -55,8 +55,11 @@ class FormulaTrainer final : public UnitTrainer {
             static_cast<int>(base::mix64(seed + index) % (2 * kMaxCode + 1)) - kMaxCode;
         dense_rows_[index] = index % protocol::kQuantizedGroupSize == 0 ? kMaxCode : code;
       }
-      RETURN_IF_ERROR(
-          unit.update_quantized(kDenseTable, dense_keys_, dense_rows_, kIntegerDenseBitCount));
+      // The sum of several units' codes does not fit their bits.
+      RETURN_IF_ERROR(unit.get_run_length() > 1
+                          ? unit.update(kDenseTable, dense_keys_, dense_rows_)
+                          : unit.update_quantized(kDenseTable, dense_keys_, dense_rows_,
+                                                  kIntegerDenseBitCount));
     }
     return {};
   }

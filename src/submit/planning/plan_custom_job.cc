@@ -193,7 +193,7 @@ void plan_runs(const JobOptions& options, const pb::Workload& workload, pb::JobS
 }
 
 // A table whose rows start at random holds no exact data. Only a large job, which has runs, gains
-// from fewer bytes.
+// from fewer bytes. Pulls stay exact, because training would fit their rounding errors.
 void quantize_embeddings(const JobOptions& options, pb::JobSpec& spec) {
   constexpr uint32_t kMinDimension = 8;
   if (spec.scheduling().max_run_length() <= 1) return;
@@ -201,7 +201,6 @@ void quantize_embeddings(const JobOptions& options, pb::JobSpec& spec) {
     pb::TableSpec& table = *spec.mutable_tables(index);
     if (table.optimizer() == pb::OPTIMIZER_DAMPED_ADAGRAD && table.dimension() >= kMinDimension &&
         table.column_groups(0).initial_stddev() > 0 && !has_option(options.tables[index], "wire")) {
-      table.set_pull_bit_count(protocol::kMaxQuantizedBitCount);
       table.set_push_bit_count(protocol::kMaxQuantizedBitCount);
     }
   }

@@ -16,6 +16,8 @@ torch.set_num_threads(1)
 
 # Written by spotps 0.3.0 from make_normalized_layer(): its model, and its state_dict as JSON.
 VERSION_2_DIRECTORY = FIXTURE_DIRECTORY / "dense-v2"
+# The same from 0.5.0, in two tables. "dense" has 20 steps of adam without its first layer.
+VERSION_3_DIRECTORY = FIXTURE_DIRECTORY / "dense-v3"
 
 
 def make_module(**buffers):
@@ -218,3 +220,107 @@ def test_buffer_value_outside_its_stored_type_is_refused(tmp_path, initial_value
     with pytest.raises(ValueError, match="buffer 'mean' has float64 values that do not fit"):
         train_module(make_module(mean=torch.tensor(initial_value)), tmp_path / "out",
                      lambda module: setattr(module, "mean", tensor))
+
+
+def test_version_3_model_loads_and_warm_starts_a_job(tmp_path):
+    def make_network():
+        return torch.nn.ModuleList([
+            spotps_torch.Dense("dense", make_normalized_layer(), optimizer="adam"),
+            spotps_torch.Dense("narrow", make_normalized_layer())])
+
+    def load_values(model):
+        network = make_network()
+        spotps_torch.attach_model(network, model)
+        return {dense.table: {name: tensor.tolist() for name, tensor
+                              in dense.module.state_dict().items()} for dense in network}
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            for dense in network:
+                dense.module[1].num_batches_tracked.add_(1)
+            if unit.clock == 2:
+                network[0].module[0].bias.sum().backward()
+
+    expected_values = json.loads((VERSION_3_DIRECTORY / "state.json").read_text())
+    assert load_values(spotps.load_model(VERSION_3_DIRECTORY / "model")) == expected_values
+    network = make_network()
+    job = spotps.Job([network[0].make_table(), spotps.Table("narrow", "float32", 5, "sgd")], 1, 3,
+                     init_model=VERSION_3_DIRECTORY / "model")
+    values = load_values(run_custom_job(job, tmp_path / "out", process_unit)[0])
+    # The first step of AdamW has the length of the learning rate.
+    assert values["dense"].pop("0.bias") == pytest.approx(
+        [value - 0.003 for value in expected_values["dense"].pop("0.bias")], abs=1e-6)
+    for state in expected_values.values():
+        state["1.num_batches_tracked"] += 3
+    assert values == expected_values
+
+
+@pytest.mark.parametrize("options", [{"storage": "float16"}, {"storage": "bfloat16"},
+                                     {"wire": "bfloat16"}], ids=str)
+def test_buffers_are_exact_in_a_table_of_2_byte_values(tmp_path, options):
+    buffers = {"floats": torch.tensor([2.5e7, 0.1, torch.inf]),
+               "doubles": torch.tensor([0.1, 1e300], dtype=torch.float64)}
+    module = make_module(**copy.deepcopy(buffers))
+    model = train_module(module, tmp_path / "out",
+                         lambda _: assert_equal(dict(module.named_buffers()), buffers),
+                         optimizer="adagrad", **options)
+    assert_equal(dict(load_module(model, module).named_buffers()), buffers)
+
+
+def test_storage_refuses_values_that_it_would_change(tmp_path):
+    def check_refusal(name, module, init_model=None):
+        with pytest.raises(ValueError, match=f"cannot hold the values of '{name}'"):
+            train_module(module, tmp_path / name, optimizer="sgd", storage="float16",
+                         init_model=init_model)
+
+    module = make_module(mean=torch.ones(4))
+    model = train_module(module, tmp_path / "first", optimizer="sgd")
+    check_refusal("mean", module, model.directory)
+    module.bias.data[0] = 1e5
+    check_refusal("bias", module)
+    module.weight.requires_grad_(False).data[0] = 0.1
+    check_refusal("weight", module)
+
+
+def test_state_that_cannot_be_stored_is_refused(tmp_path):
+    torch.manual_seed(0)
+    module = make_module(center=None)
+    module.register_buffer("cache", None, persistent=False)
+    module.bias.requires_grad_(False)
+    dense = spotps_torch.Dense("dense", module)
+    changes = {"'weight' of table 'dense' was changed": lambda: module.weight.data.clamp_(max=0),
+               "'bias' of table 'dense' was changed": lambda: module.bias.add_(1e-4),
+               "'center' of table 'dense' was None":
+               lambda: module.register_buffer("center", torch.ones(4))}
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(dense, unit):
+            module.cache = torch.ones(4)
+            module.weight.data.add_(0.3).sub_(0.3)
+        for message, change_state in changes.items() if unit.clock == 1 else []:
+            with pytest.raises(ValueError, match=message), spotps_torch.train_unit(dense, unit):
+                change_state()
+
+    run_custom_job(spotps.Job(spotps_torch.make_tables(dense), 1, 2), tmp_path / "out",
+                   process_unit)
+
+
+def test_refused_gradient_buffers_nothing_in_any_module(tmp_path):
+    layers = torch.nn.Sequential(torch.nn.Linear(300, 300), torch.nn.LayerNorm(300))
+    expected_state = copy.deepcopy(layers.state_dict())
+    network = torch.nn.Sequential(spotps_torch.Embedding("rows", 300),
+                                  spotps_torch.Dense("dense", layers))
+
+    def process_unit(unit):
+        if unit.clock == 0:
+            with pytest.raises(ValueError, match="is inf"), spotps_torch.train_unit(network, unit):
+                network(torch.arange(4))[:, 0].sum().backward()
+                layers[1].weight.grad[0] = torch.inf
+        else:
+            with spotps_torch.train_unit(network, unit):
+                pass
+
+    model, _ = run_custom_job(spotps.Job(spotps_torch.make_tables(network), 1, 2),
+                              tmp_path / "out", process_unit)
+    assert len(model["rows"]) == 0
+    assert_equal(load_module(model, layers).state_dict(), expected_state)

@@ -1,4 +1,4 @@
-"""Large PyTorch jobs quantize their layers and embeddings, and merge units into runs."""
+"""Large PyTorch jobs quantize their gradients, and merge units into runs."""
 
 import copy
 
@@ -12,6 +12,7 @@ spotps_torch = pytest.importorskip("spotps.torch")
 torch.set_num_threads(1)
 
 WIDTH = 256
+EXACT_ROW = [1000, 0, 0.125, 0.25, 0.5, 1, 2, 3]
 
 
 def make_layers():
@@ -41,13 +42,13 @@ def train_layers(layers, output_directory, **options):
     return layers[0].weight.detach(), pulled_weights
 
 
-def test_layers_travel_in_8_bits_and_learn_alike(tmp_path):
+def test_layers_are_pulled_exactly_and_learn_alike_from_8_bit_gradients(tmp_path):
     exact_weights, pulled_weights = train_layers(make_layers(), tmp_path / "exact", wire="float32")
     assert torch.equal(pulled_weights, exact_weights)
     weights, pulled_weights = train_layers(make_layers(), tmp_path / "default")
-    assert 0 < (pulled_weights - weights).abs().max() < weights.abs().max() / 200
+    assert torch.equal(pulled_weights, weights)
     exact_change = exact_weights - make_layers()[0].weight
-    assert (weights - exact_weights).norm() < 0.05 * exact_change.norm()
+    assert 0 < (weights - exact_weights).norm() < 0.05 * exact_change.norm()
 
 
 def test_frozen_layer_is_pulled_exactly(tmp_path):
@@ -79,6 +80,10 @@ def test_runs_of_a_large_job_have_each_row_once(tmp_path):
             assert worker.job.tables["factors"].is_quantized
             unit_count = worker.job.partition_count * worker.job.clock_count
             for unit in worker.units():
+                if not run_lengths:  # Rounding to 8 bits would lose its small values.
+                    unit.assign("factors", [0], [EXACT_ROW])
+                elif unit.clock > worker.job.staleness_bound:
+                    assert unit.pull("factors", [0]).tolist() == [EXACT_ROW]
                 with spotps_torch.train_unit(network, unit):
                     compute_loss(network, unit.examples).backward()
                 unit.update("counts", [0], [[len(unit.examples), unit.run_length]])

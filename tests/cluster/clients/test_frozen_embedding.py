@@ -125,3 +125,21 @@ def test_frozen_lookups_count_each_occurrence_once_for_admission(tmp_path, optio
                               tmp_path / "out", read_rows)
     assert model["ids"].keys.tolist() == [1, 2]
     assert len(model["fields"]) == 1
+
+
+def test_rows_read_while_frozen_are_kept_if_the_unit_trains_others(tmp_path):
+    network = spotps_torch.Embedding("rows", 4, expiry_runs=1)
+    outputs = []
+
+    def read_and_train(unit):
+        with spotps_torch.train_unit(network, unit):
+            outputs.append(network.requires_grad_(False)(torch.tensor([1, 2])))
+            network.requires_grad_(True)(torch.tensor([3])).sum().backward()
+
+    model = None
+    for night in ["first", "second"]:
+        job = spotps.Job(spotps_torch.make_tables(network), 1, 1,
+                         init_model=model and model.directory)
+        model, _ = run_custom_job(job, tmp_path / night, read_and_train)
+        assert model["rows"].keys.tolist() == [1, 2, 3]
+        assert model["rows"].lookup([1, 2]).tolist() == outputs[0].tolist()

@@ -3,7 +3,6 @@
 import contextlib
 import copy
 import random
-import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -143,14 +142,14 @@ class Program:
             gradient[gradient.abs() < 2.1] = 0
 
 
-FIXED_SHAPE_OPERATIONS = [Program.select_inputs, Program.inspect_gradients,
-                          Program.assign_gradients, Program.save_gradients,
-                          Program.restore_gradients, Program.add_saved_gradients]
+FIXED_SHAPE_OPERATIONS = [Program.save_gradients, Program.restore_gradients,
+                          Program.add_saved_gradients]
 OPERATIONS = [*[Program.run_backward] * 4, Program.run_backward_twice, Program.run_checkpoint,
               Program.add_penalty, Program.fail_backward, Program.call_zero_grad,
               Program.call_zero_grad, Program.zero_data, Program.zero_before_backward,
               Program.scale_gradients, Program.clip_norm, Program.clip_values,
-              Program.sparsify_gradients]
+              Program.sparsify_gradients, Program.select_inputs, Program.inspect_gradients,
+              Program.assign_gradients]
 
 
 def check_sequences(output_directory, sequences):
@@ -226,6 +225,34 @@ def test_hook_of_a_growing_parameter_sees_each_gradient_once(tmp_path, few_spare
     assert table.values.ravel().tolist() == [5.5, 5, 1, 0.5, 0.5]
 
 
+def test_hook_of_a_growing_parameter_clips_the_sum_of_all_uses(tmp_path, few_spare_rows):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+    parameter = network.table_rows
+    parameter.register_hook(lambda gradient: gradient.clamp(max=3.5))
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            loss = sum(network(IDS[:count]).sum() for count in (1, 3, 5))
+            (loss + parameter.T.sum() / 2 + torch.cat(tensors=[parameter]).sum() / 2).backward()
+        assert type(parameter) is torch.nn.Parameter
+
+    table = run_unit(network, tmp_path / "out", process_unit)["rows"]
+    assert table.values.ravel().tolist() == [3.5, 3, 3, 2, 2]
+
+
+def test_gradient_of_a_growing_parameter_is_differentiable(tmp_path, few_spare_rows):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            loss = sum((network(IDS[:count]) + 1).square().sum() for count in (2, 5))
+            (gradient,) = torch.autograd.grad(loss, network.table_rows, create_graph=True)
+            gradient.square().sum().backward()
+
+    table = run_unit(network, tmp_path / "out", process_unit)["rows"]
+    assert table.values.ravel().tolist() == [32, 32, 8, 8, 8]
+
+
 def test_concurrent_passes_keep_all_gradients_while_the_parameter_grows(tmp_path, few_spare_rows):
     network = spotps_torch.Embedding("rows", 64, optimizer="add", initial_stddev=0)
 
@@ -245,16 +272,15 @@ def test_operations_that_would_lose_a_gradient_raise(tmp_path, few_spare_rows):
     parameter = network.table_rows
 
     def process_unit(unit):
-        for run_pass in (lambda loss: loss.backward(inputs=[parameter]),
-                         lambda loss: torch.autograd.grad(loss, parameter)):
-            with pytest.raises(spotps.Error, match="'rows' has grown between lookups"):
-                with spotps_torch.train_unit(network, unit):
-                    run_pass(network(IDS[:2]).sum() + network(IDS).sum())
+        with pytest.raises(ValueError, match="'table_rows' of table 'rows' was changed"):
+            with spotps_torch.train_unit(network, unit):
+                network(IDS).sum().backward()
+                parameter.data[0] += 0.001
         with pytest.raises(RuntimeError, match="size"), spotps_torch.train_unit(network, unit):
             total = torch.zeros_like(parameter)
             network(IDS).sum().backward()
             total += parameter.grad
-        with pytest.raises(RuntimeError, match="size"), spotps_torch.train_unit(network, unit):
+        with pytest.raises(RuntimeError, match="inplace"), spotps_torch.train_unit(network, unit):
             (parameter.square().sum() + network(IDS).sum()).backward()
         with pytest.raises(spotps.Error, match="'rows' was replaced"):
             with spotps_torch.train_unit(network, unit):
@@ -269,8 +295,6 @@ def test_operations_that_would_lose_a_gradient_raise(tmp_path, few_spare_rows):
     assert not run_unit(network, tmp_path / "out", process_unit)["rows"].values.any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/selected-inputs-miss-lookup-before-growth.md")
 def test_selected_inputs_get_the_gradient_of_a_lookup_before_growth(tmp_path, few_spare_rows):
     network = spotps_torch.Embedding("rows", 1, optimizer="add")
 
@@ -283,26 +307,6 @@ def test_selected_inputs_get_the_gradient_of_a_lookup_before_growth(tmp_path, fe
     assert run_unit(network, tmp_path / "out", process_unit)["rows"].lookup([0]) == 1
 
 
-def test_pass_that_misses_all_lookups_gives_a_warning(tmp_path, few_spare_rows):
-    network = spotps_torch.Embedding("rows", 1, optimizer="add")
-
-    def process_unit(unit):
-        with pytest.warns(UserWarning, match="no backward pass reached table 'rows'"):
-            with spotps_torch.train_unit(network, unit):
-                loss = network(IDS[:2]).sum()
-                network(IDS)
-                loss.backward(inputs=[network.table_rows])
-        with warnings.catch_warnings():
-            warnings.simplefilter("error", UserWarning)
-            with spotps_torch.train_unit(network, unit):
-                network(IDS)
-            with spotps_torch.train_unit(network, unit):
-                (network(IDS[:2]).sum() + network(IDS).sum()).backward()
-                network.table_rows.grad = None
-
-    run_unit(network, tmp_path / "out", process_unit)
-
-
 def test_lookups_read_the_parameter(tmp_path):
     network = spotps_torch.Embedding("rows", 1, optimizer="add", padding_idx=1)
 
@@ -313,6 +317,7 @@ def test_lookups_read_the_parameter(tmp_path):
             with torch.no_grad():
                 assert network(IDS).ravel().tolist() == [2, 0, 2, 0, 0]
             assert network(IDS).ravel().tolist() == [2, 0, 2, 0, 0]
+            network.table_rows.data[:2] -= 2
 
     run_unit(network, tmp_path / "out", process_unit)
 

@@ -70,7 +70,7 @@ TEST_F(QuantizedRoundTripTest, PullsFollowInitialValuesStepsAndAssignments) {
     expected_values[index] -= gradients[index];
   }
   UpdateBatch update(layout_);
-  ASSERT_TRUE(update.add_quantized_updates(0, kKeys, gradients, 4).ok());
+  ASSERT_TRUE(update.add_updates<float>(0, kKeys, gradients, 4).ok());
   apply_batch(std::move(update));
   expect_current_values();
   rows_.close_window(0, 1);
@@ -93,13 +93,10 @@ TEST_F(QuantizedRoundTripTest, PullsFollowInitialValuesStepsAndAssignments) {
 TEST_F(QuantizedRoundTripTest, TheClientRefusesWhatCannotBeQuantized) {
   Values values(kKeys.size() * kDimension);
   UpdateBatch batch(layout_);
-  EXPECT_THAT(batch.add_quantized_updates(0, kKeys, values, 9).message(),
-              HasSubstr("bit_count is 9"));
-  EXPECT_FALSE(batch.add_quantized_updates(1, kKeys, values, 8).ok());
-  EXPECT_THAT(batch.add_quantized_updates(0, std::array<uint64_t, 3>{1, 2, 1}, values, 8).message(),
-              HasSubstr("repeats a key"));
+  EXPECT_THAT(batch.add_updates<float>(0, kKeys, values, 9).message(), HasSubstr("bit_count is 9"));
+  EXPECT_FALSE(batch.add_updates<float>(1, kKeys, values, 8).ok());
   values[kDimension + 1] = NAN;
-  EXPECT_THAT(batch.add_quantized_updates(0, kKeys, values, 8).message(),
+  EXPECT_THAT(batch.add_updates<float>(0, kKeys, values, 8).message(),
               HasSubstr("nan at row 1, column 1"));
 }
 
