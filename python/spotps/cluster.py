@@ -114,6 +114,8 @@ class LocalCluster:
     With worker_command, the cluster runs worker_count copies of it and restarts those that die.
     Without, workers come from connect_worker, or from any process that is given `coordinators`.
     Leaving a `with` block stops the cluster; the same job and output_directory then resume.
+    If cluster/ has been deleted there and snapshots/ has not, the constructor raises Error: pass
+    "--restore" in arguments to continue the job, or delete snapshots/ to start from the beginning.
     If they have already published a model, is_published is true and wait returns that model.
     An s3:// URL as output_directory requires work_directory, for the local files.
     """

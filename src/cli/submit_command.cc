@@ -7,6 +7,7 @@
 #include "cli/job_options.h"
 #include "cli/submitter_options.h"
 #include "protocol/job_state.h"
+#include "protocol/restored_job.h"
 #include "rpc/timing.h"
 #include "submit/job_errors.h"
 #include "submit/output/job_output.h"
@@ -68,6 +69,14 @@ Result<pb::JobSpec> make_spec(const submit::JobCommand& command) {
   }
 }
 
+// Returns whether a duplicate of this command has submitted its restored job before spec.
+Result<bool> is_restored_by_other_command(const submit::SubmitterOptions& run,
+                                          const pb::JobSpec& spec) {
+  ASSIGN_OR_RETURN(const pb::JobReply job, submit::fetch_latest_job(run));
+  return protocol::is_unfinished(job.phase()) && job.spec().job_id() != spec.previous_job_id() &&
+         protocol::get_original_job_id(job.spec()) == protocol::get_original_job_id(spec);
+}
+
 Status submit_job(const SubmitOptions& options) {
   ASSIGN_OR_RETURN(submit::SubmitterOptions run,
                    apply_submission_options(options.submission, options.run));
@@ -79,14 +88,12 @@ Status submit_job(const SubmitOptions& options) {
                    base::DirectoryLock::acquire(run.output_directory, kOutputLockTimeout));
   ASSIGN_OR_RETURN(const bool has_model, submit::inspect_output(run));
   ASSIGN_OR_RETURN(run.command_identity, submit::identify_command(options.job, run, ""));
-  if (has_model) return submit::confirm_published_model(run).status();
   run.scratch_directory = run.output_directory + "/converted-input";
-  bool has_ended = false;
+  if (has_model) return submit::confirm_published_model(run).status();
   std::optional<submit::QueueTicket> ticket;
   if (options.submission.waits_in_queue && run.job_id == 0) ticket.emplace(run);
-  run.on_status = [&](const pb::JobStatus& status) {
+  run.on_status = [&](const pb::JobStatus&) {
     watchdog.reset();  // The training needs no output, and the export has its own watchdog.
-    has_ended = !protocol::is_unfinished(status.phase());
     ticket.reset();
   };
   const auto may_resume = [&](const pb::JobReply& job) {
@@ -101,13 +108,13 @@ Status submit_job(const SubmitOptions& options) {
     if (!spec.ok() && !(ticket && spec.status().code() == submit::kOtherJobUnfinished))
       return spec.status();
     status = spec.ok() ? submit::run_job(run, *spec) : Status(submit::kPlanOutdated, "");
-    // The next job may be that of a duplicate of this command.
-    if (spec.ok()) run.restores_snapshot = false;
+    if (status.code() == submit::kPlanOutdated && spec.ok() && run.restores_snapshot) {
+      ASSIGN_OR_RETURN(const bool is_restored, is_restored_by_other_command(run, *spec));
+      run.restores_snapshot = !is_restored;
+    }
   } while (status.code() == submit::kPlanOutdated);
-  if (status.ok() || has_ended) {
-    RETURN_IF_ERROR(base::get_posix_file_system().remove_path(run.scratch_directory));
-  }
-  return status;
+  RETURN_IF_ERROR(status);
+  return base::get_posix_file_system().remove_path(run.scratch_directory);
 }
 
 }  // namespace

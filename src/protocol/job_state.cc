@@ -261,6 +261,9 @@ uint32_t JobState::count_under_replicated_shards() const {
 }
 
 void JobState::create_job(const pb::JobSpec& spec) {
+  if (has_unfinished_job(*this) && is_successor_of(spec, get_spec().job_id())) {
+    end_job(pb::PHASE_CANCELLED, "");
+  }
   JobState created;
   created.fields_.set_log_index(get_log_index());
   created.fields_.set_log_hash(get_log_hash());
@@ -281,6 +284,8 @@ void JobState::restore_progress() {
   const pb::JobSpec& spec = get_spec();
   pb::JobTotals totals;
   SPOTPS_CHECK(totals.ParseFromString(spec.restore().totals()));
+  // A second copy could keep the state from fitting one transaction.
+  fields_.mutable_spec()->mutable_restore()->clear_totals();
   *fields_.mutable_totals() = totals.training();
   *fields_.mutable_validation_totals() = totals.validation();
   *fields_.mutable_loss_trend() = totals.loss_trend();

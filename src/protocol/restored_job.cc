@@ -1,5 +1,7 @@
 #include "protocol/restored_job.h"
 
+#include <algorithm>
+
 #include "protocol/log.pb.h"
 #include "protocol/unit_range.h"
 
@@ -36,6 +38,11 @@ void visit_restored_units(const pb::JobSpec& spec, Clock first_clock,
 uint64_t get_original_job_id(const pb::JobSpec& spec) {
   const auto& job_ids = spec.restore().previous_job_ids();
   return job_ids.empty() ? spec.job_id() : job_ids[0];
+}
+
+bool is_successor_of(const pb::JobSpec& spec, uint64_t job_id) {
+  const auto& job_ids = spec.restore().previous_job_ids();
+  return std::ranges::find(job_ids, job_id) != job_ids.end();
 }
 
 Status validate_restore(const pb::JobSpec& spec) {

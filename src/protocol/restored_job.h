@@ -22,10 +22,13 @@ void visit_restored_units(const pb::JobSpec& spec, Clock first_clock,
 // Returns the job with which the chain of restores has started. It may be the job of spec.
 uint64_t get_original_job_id(const pb::JobSpec& spec);
 
+// Returns whether the job of spec continues the job job_id, directly or through other restores.
+bool is_successor_of(const pb::JobSpec& spec, uint64_t job_id);
+
 // Returns kInvalidArgument unless a job can have committed the units of spec.restore().
 Status validate_restore(const pb::JobSpec& spec);
 
-// The failure_reason of a job that is cancelled so that one of its snapshots can be restored.
+// The failure_reason of a job that release 0.5.0 has cancelled before it submitted its successor.
 inline constexpr const char* kReplacedJobReason = "a command with --restore has replaced the job";
 
 }  // namespace spotps::protocol

@@ -3,8 +3,6 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
-#include <filesystem>
-
 #include "base/file_system.h"
 #include "base/step_timer.h"
 #include "base/text_format.h"
@@ -13,20 +11,19 @@
 #include "input/unit_layout.h"
 #include "models/store/load_units.h"
 #include "models/workload.h"
-#include "models/workload_packing.h"
 #include "protocol/job_state.h"
 #include "protocol/restored_job.h"
 #include "protocol/spec_version.h"
-#include "submit/evaluation/validation_copy.h"
 #include "submit/job_errors.h"
 #include "submit/output/job_output.h"
 #include "submit/output/mount_watchdog.h"
 #include "submit/output/snapshot_store.h"
 #include "submit/planning/job_command.h"
-#include "submit/preparation/input_copies.h"
+#include "submit/publication/job_files.h"
 #include "submit/publication/job_results.h"
 #include "submit/publication/published_job.h"
 #include "submit/resume/job_upgrade.h"
+#include "submit/snapshots/restore.h"
 #include "submit/snapshots/snapshot_writer.h"
 #include "submit/training/divergence.h"
 #include "submit/training/init_model.h"
@@ -68,17 +65,22 @@ class JobRunner {
       }
       if (published_job_id) return confirm_published_model(options_).status();
     }
-    ASSIGN_OR_RETURN(const pb::JobSpec spec, start_job(latest_job, std::move(requested_spec)));
-    Status status = train_and_export(spec);
-    if (status.code() == kJobCancelled || status.code() == kModelRejected) clean_up_ended_job(spec);
-    return status;
+    ASSIGN_OR_RETURN(started_spec_, start_job(latest_job, std::move(requested_spec)));
+    return train_and_export(started_spec_);
+  }
+
+  // For the status of run_new_or_unfinished_job, after explain_refusal.
+  void clean_up_ended_job(const Status& status) {
+    if (status.code() == kJobCancelled || status.code() == kModelRejected || has_ended_) {
+      remove_ended_job_files(options_, client_, started_spec_);
+    }
   }
 
   Status run_until_sealed(const pb::JobSpec& requested_spec) {
     ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, start_job(latest_job, requested_spec));
     Status status = wait_until_sealed(spec, ValidationPrefetch(options_, spec, workload_));
-    if (status.code() == kJobCancelled) remove_job_files(spec);
+    if (status.code() == kJobCancelled) remove_job_files(options_, spec);
     return status;
   }
 
@@ -100,13 +102,10 @@ class JobRunner {
         (error.code() != ErrorCode::kFailedPrecondition && error.code() != ErrorCode::kAborted)) {
       return error;
     }
-    pb::Message request;
-    request.mutable_job_request()->set_ended_job_id(job_id_);
-    const Result<pb::Message> reply =
-        client_.call_coordinator(request, pb::Message::kJobReply,
-                                 std::min(options_.outage_timeout, kOptionalRequestTimeout));
-    if (!reply.ok() || reply->job_reply().spec().job_id() == job_id_) return error;
-    const pb::JobPhase phase = reply->job_reply().ended_job_phase();
+    const Result<pb::JobReply> latest_job = fetch_job_outcome(
+        client_, job_id_, std::min(options_.outage_timeout, kOptionalRequestTimeout));
+    if (!latest_job.ok() || latest_job->spec().job_id() == job_id_) return error;
+    const pb::JobPhase phase = latest_job->ended_job_phase();
     if (phase != pb::PHASE_CANCELLED && phase != pb::PHASE_FAILED) return error;
     pb::JobStatus status;
     status.set_phase(phase);
@@ -114,7 +113,9 @@ class JobRunner {
     pb::JobReply job;
     job.set_phase(phase);
     job.mutable_spec()->set_job_id(job_id_);
-    job.set_failure_reason("another command has rejected its model");
+    job.set_failure_reason(protocol::is_successor_of(latest_job->spec(), job_id_)
+                               ? protocol::kReplacedJobReason
+                               : "another command has rejected its model");
     return check_job_phase(job);
   }
 
@@ -123,19 +124,14 @@ class JobRunner {
     const base::StepTimer timer("submitting");
     job_id_ = spec.job_id();
     spec.mutable_submission()->set_output_hash(hash_output_location(options_));
-    return protocol::is_unfinished(latest_job.phase()) ? resume_job(latest_job, std::move(spec))
-                                                       : submit_job(std::move(spec));
-  }
-
-  // The job that replaces this one needs its files.
-  void clean_up_ended_job(const pb::JobSpec& spec) {
-    const Result<pb::JobReply> job = client_.fetch_job(0, kOptionalRequestTimeout);
-    if (job.ok() && (job->failure_reason() == protocol::kReplacedJobReason ||
-                     std::ranges::count(job->spec().restore().previous_job_ids(), job_id_) > 0)) {
-      return;
+    if (!protocol::is_unfinished(latest_job.phase())) {
+      return submit_job(std::move(spec), /*replaces_job=*/false);
     }
-    remove_job_files(spec);
-    if (job.ok()) remove_job_snapshots(options_, spec);
+    const uint64_t latest_job_id = latest_job.spec().job_id();
+    const bool replaces_job =
+        spec.previous_job_id() == latest_job_id && protocol::is_successor_of(spec, latest_job_id);
+    return replaces_job ? submit_job(std::move(spec), replaces_job)
+                        : resume_job(latest_job, std::move(spec));
   }
 
   Status train_with_snapshots(const pb::JobSpec& spec, const ValidationPrefetch& validation) {
@@ -164,36 +160,24 @@ class JobRunner {
         write_job_results(options_, client_, job, workload_, validation, measurements_));
     const Status status = finish_job(options_, client_, spec.job_id(), "");
     // The log may have other files for a sealed job than this command has used.
-    if (status.ok()) remove_job_files(spec);
+    if (status.ok()) remove_job_files(options_, spec);
     warn_if_unfinished(status);
     remove_all_snapshots(options_);
     return {};
   }
 
-  // Writes the files in --output that spec then refers to.
-  Status write_job_files(pb::JobSpec& spec, bool is_sealed) {
-    ASSIGN_OR_RETURN(workload_, models::parse_workload(spec.workload()));
-    if (!is_sealed) {
-      ASSIGN_OR_RETURN(const bool has_new_copies, add_input_copies(options_, workload_));
-      if (has_new_copies) spec.set_workload(workload_.SerializeAsString());
-    }
-    RETURN_IF_ERROR(pin_validation_rows(options_, workload_, spec));
-    std::error_code ignored_error;
-    const std::string output =
-        options_.output_url.empty()
-            ? std::filesystem::absolute(options_.output_directory, ignored_error).string()
-            : options_.output_url;
-    ASSIGN_OR_RETURN(*spec.mutable_workload(), models::pack_workload(spec.workload(), output));
-    return {};
-  }
-
   // This and resume_job return the spec of the job in force.
-  Result<pb::JobSpec> submit_job(pb::JobSpec spec) {
+  Result<pb::JobSpec> submit_job(pb::JobSpec spec, bool replaces_job) {
     // The `train` of an earlier release may have ended between planning and submitting.
     if (protocol::needs_conversion(spec)) {
       ASSIGN_OR_RETURN(spec, upgrade_spec(options_, spec, {}, /*is_sealed=*/false));
     }
-    RETURN_IF_ERROR(write_job_files(spec, /*is_sealed=*/false));
+    Result<pb::Workload> workload = write_job_files(options_, /*is_sealed=*/false, spec);
+    if (!workload.ok() && spec.has_restore() && !is_restore_requested(options_)) {
+      return explain_restore_error(options_, workload.status());
+    }
+    ASSIGN_OR_RETURN(workload_, std::move(workload));
+    if (spec.has_restore()) RETURN_IF_ERROR(reserve_snapshot(options_, spec, replaces_job));
     pb::Message request;
     *request.mutable_submit_request()->mutable_spec() = spec;
     ASSIGN_OR_RETURN(
@@ -204,10 +188,22 @@ class JobRunner {
         latest_job_id != job_id_ &&
         (protocol::is_unfinished(job.phase()) ||
          (spec.has_previous_job_id() && spec.previous_job_id() != latest_job_id))) {
-      // A duplicate of this command has a file list of the same name.
-      if (job.spec().workload() == spec.workload()) spec.clear_workload();
-      remove_job_files(spec);
+      remove_refused_job_files(options_, job, spec);
+      if (replaces_job && latest_job_id == spec.previous_job_id()) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "--restore: the coordinators cannot replace job {}; upgrade them",
+                          latest_job_id);
+      }
       return make_outdated_plan_error(latest_job_id);
+    }
+    if (replaces_job) {
+      spdlog::info("job {} is cancelled; its commits after the snapshot are lost",
+                   spec.previous_job_id());
+    }
+    if (spec.has_restore()) {
+      spdlog::info("job {} restores snapshot {}, with {} of {} units", spec.job_id(),
+                   spec.restore().location(), protocol::count_restored_units(spec),
+                   spec.clock_count() * spec.partition_count());
     }
     pb::JobTotals restored_totals;
     restored_totals.ParseFromString(spec.restore().totals());
@@ -233,9 +229,11 @@ class JobRunner {
       ASSIGN_OR_RETURN(spec, upgrade_resumed_spec(options_, spec, client_, job));
     }
     *spec.mutable_submission() = submission;
-    RETURN_IF_ERROR(write_job_files(spec, job.phase() == pb::PHASE_SEALED));
+    ASSIGN_OR_RETURN(workload_, write_job_files(options_, job.phase() == pb::PHASE_SEALED, spec));
     pb::ControlRequest resume = client::make_control_request(pb::ControlRequest::RESUME);
     pb::JobSpec& revision = *resume.mutable_spec() = spec;
+    if (spec.has_restore())
+      revision.mutable_restore()->Clear();  // It is large, and is not revised.
     // A spec that needs conversion may pause the job at any moment.
     if (!protocol::needs_conversion(job.spec())) {
       resume.set_log_index(job.log_index());
@@ -336,6 +334,7 @@ class JobRunner {
           client_.call_coordinator(request, pb::Message::kStatusReply, options_.outage_timeout));
       const pb::JobStatus& status = reply.status_reply();
       options_.on_status(status);
+      has_ended_ = !protocol::is_unfinished(status.phase());
       measurements_.timeline.add_status(get_seconds_since(options_.start_time), status);
       if (status.phase() == pb::PHASE_RUNNING || status.phase() == pb::PHASE_SEALED) return status;
       // A deposed coordinator may report a pause that has ended, but it cannot answer this request.
@@ -404,11 +403,13 @@ class JobRunner {
 
   const SubmitterOptions& options_;
   client::OperatorClient& client_;
-  // Both are of the job in force.
+  // These three are of the job in force.
   uint64_t job_id_ = 0;
+  pb::JobSpec started_spec_;
   pb::Workload workload_;
   JobMeasurements measurements_;
   bool is_training_delayed_ = false;
+  bool has_ended_ = false;  // According to the last status.
   // The most training time before this command that no snapshot may include.
   base::Duration unsaved_time_{};
 };
@@ -427,8 +428,12 @@ Status run_job(const SubmitterOptions& options, const pb::JobSpec& spec) {
   JobRunner runner(options, *client);
   Status status = runner.run_new_or_unfinished_job(spec);
   if (status.ok()) return status;
-  if (!runner.is_published_by_other_command(status)) return runner.explain_refusal(status);
-  return confirm_model_of_job(options, spec.job_id());
+  if (runner.is_published_by_other_command(status)) {
+    return confirm_model_of_job(options, spec.job_id());
+  }
+  status = runner.explain_refusal(status);
+  runner.clean_up_ended_job(status);
+  return status;
 }
 
 Status run_job_until_sealed(const SubmitterOptions& options, client::OperatorClient& client,

@@ -81,7 +81,7 @@ void schedule_disk_growth(SimulatedCluster& cluster, Host& server) {
   });
 }
 
-// As check_export, and restores the job each time that the operator has cancelled it for that.
+// As check_export, and restores the job each time that the operator has chosen to replace it.
 bool check_export_after_restores(SimulatedCluster& cluster) {
   constexpr size_t kMaxRestoreCount = 3;
   SimulatedOperator& submitter = cluster.submitter;

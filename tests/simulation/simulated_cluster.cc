@@ -115,9 +115,12 @@ bool SimulatedCluster::restore_job() {
   ended_specs_.push_back(spec);
   spec =
       make_restored_spec(*snapshot, simulator.generate_random() | 1, simulator.draw_integer(1, 6));
+  spec.mutable_restore()->add_previous_job_ids(ended_specs_.back().job_id());
+  spec.set_previous_job_id(ended_specs_.back().job_id());
   checkers_.try_emplace(spec.job_id(), previous_checker).first->second.restore_snapshot(snapshot);
+  if (!submitter.submit_job(spec)) return false;
   for (Host& worker : workers) start_host(worker);
-  return submitter.submit_job(spec);
+  return true;
 }
 
 bool SimulatedCluster::check_export() {

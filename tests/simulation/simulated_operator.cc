@@ -29,9 +29,15 @@ SimulatedOperator::SimulatedOperator(Simulator& simulator, SimulatedNetwork& net
 bool SimulatedOperator::submit_job(const pb::JobSpec& spec) {
   pb::Message request;
   *request.mutable_submit_request()->mutable_spec() = spec;
-  const bool is_submitted = call_coordinator(request).has_value();
+  const std::optional<pb::Message> reply = call_coordinator(request);
+  if (reply && spec.has_previous_job_id()) {
+    if (reply->job_reply().spec().job_id() != spec.job_id()) {
+      simulator_.report_violation("a restored job has not replaced its predecessor");
+    }
+    ended_job_ids.insert(spec.previous_job_id());
+  }
   job_id_ = spec.job_id();
-  return is_submitted;
+  return reply.has_value();
 }
 
 void SimulatedOperator::repeat_submission(const pb::JobSpec& spec) {
@@ -64,7 +70,6 @@ std::optional<pb::JobReply> SimulatedOperator::wait_for_seal() {
     } else if (latest_snapshot && simulator_.draw_boolean(restore_probability)) {
       cancelled_job_ids.insert(job_id_);
       replaced_job_ids.insert(job_id_);
-      if (control_job(pb::ControlRequest::CANCEL_FOR_RESTORE)) ended_job_ids.insert(job_id_);
       return std::nullopt;
     } else if (snapshot_probability > 0 && simulator_.draw_boolean(snapshot_probability)) {
       take_snapshot(*job);

@@ -12,6 +12,8 @@
 #include "rpc/timing.h"
 #include "submit/job_errors.h"
 #include "submit/output/job_output.h"
+#include "submit/output/snapshot_store.h"
+#include "submit/publication/job_files.h"
 #include "submit/publication/published_job.h"
 #include "submit/resume/job_resume.h"
 #include "submit/resume/model_identity.h"
@@ -164,14 +166,34 @@ Result<bool> has_commit_log(const std::string& state_directory) {
   });
 }
 
+// Deleting the state directory discards a job, and nothing shows whether a custom job's program has
+// been edited since.
+Result<std::optional<pb::JobSpec>> plan_restore_without_job(const submit::JobCommand& command) {
+  ASSIGN_OR_RETURN(auto spec, submit::plan_restore(command, nullptr));
+  if (!spec || spec->model() != "custom" || submit::is_restore_requested(command.run)) return spec;
+  return submit::explain_restore_error(
+      command.run, {ErrorCode::kFailedPrecondition,
+                    "a custom job is restored only on request, because its worker program may have "
+                    "changed since the snapshot"});
+}
+
 // Returns nullopt unless a snapshot is to be restored, in place of any unfinished job.
 Result<std::optional<pb::JobSpec>> plan_restore(const submit::JobCommand& command, bool has_job) {
   const std::string directory = get_state_directory(command.run.output_directory);
-  if (!has_job) return submit::plan_restore(command, nullptr);
+  if (!has_job) return plan_restore_without_job(command);
   ASSIGN_OR_RETURN(const bool has_log, has_commit_log(directory));
   if (has_log && !command.run.restores_snapshot) return std::optional<pb::JobSpec>();
   ASSIGN_OR_RETURN(const pb::JobSpec stored_spec, read_spec(directory));
-  return submit::plan_restore(command, &stored_spec);
+  ASSIGN_OR_RETURN(auto spec, submit::plan_restore(command, &stored_spec));
+  if (!spec) return spec;
+  // Whatever can refuse the new job precedes the deletion of the nodes' data.
+  RETURN_IF_ERROR(etcd::find_etcd_executable().status());
+  pb::JobSpec submitted_spec = *spec;
+  RETURN_IF_ERROR(
+      submit::write_job_files(command.run, /*is_sealed=*/false, submitted_spec).status());
+  RETURN_IF_ERROR(
+      submit::SnapshotStore(command.run).mark_restored(submit::get_restored_name(*spec)));
+  return spec;
 }
 
 Result<pb::JobSpec> plan_new_job(const submit::JobCommand& command) {

@@ -110,6 +110,7 @@ void ServerSessions::handle_durable_state() {
   if (has_finished_job(state)) {
     release_servers();
   } else if (state.get_created_index() != created_index_) {
+    release_servers();  // The new job may have replaced an unfinished one.
     created_index_ = state.get_created_index();
     initial_unit_count_ = state.get_committed_unit_count();
     monitor_.start_monitoring(state, std::exchange(searching_nonces_, {}));

@@ -15,6 +15,8 @@ constexpr int64_t kMaxPartitionCount = 1 << 20;
 constexpr int64_t kMaxClockCount = int64_t{1} << 40;
 constexpr int64_t kMaxTableCount = 4096;
 constexpr int64_t kMaxServerFieldBytes = 255;
+// For what the restoring command adds to an accepted specification, such as its fingerprints.
+constexpr size_t kMaxRevisionBytes = 32 << 10;
 
 Status check_range(std::string_view name, int64_t value, int64_t minimum, int64_t maximum) {
   if (value >= minimum && value <= maximum) return {};
@@ -87,11 +89,15 @@ Status validate_job_spec(const pb::JobSpec& spec) {
   RETURN_IF_ERROR(validate_splits(spec));
   RETURN_IF_ERROR(validate_tables(spec));
   RETURN_IF_ERROR(protocol::validate_restore(spec));
-  if (spec.ByteSizeLong() <= kMaxJobSpecBytes) return {};
+  // A restore brings only progress that the state of its first job had too.
+  const size_t byte_count = spec.ByteSizeLong() - spec.restore().ByteSizeLong();
+  const size_t max_byte_count = kMaxJobSpecBytes + (spec.has_restore() ? kMaxRevisionBytes : 0);
+  if (byte_count <= max_byte_count) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the job specification has {} bytes, {} of them for the model settings and the "
-                    "list of input files; expected at most {}. Use fewer, larger files",
-                    spec.ByteSizeLong(), spec.workload().size(), kMaxJobSpecBytes);
+                    "list of input files; expected at most {}. Use fewer tables, or fewer, larger "
+                    "files",
+                    byte_count, spec.workload().size(), max_byte_count);
 }
 
 Status validate_server_hello(const pb::ServerHello& hello, const pb::ShardMap& map) {

@@ -53,11 +53,13 @@ void OperatorService::submit_job(net::ConnectionId connection, const pb::Message
   const protocol::JobState& pending_state = log_.get_pending_state();
   const bool is_plan_current =
       !spec.has_previous_job_id() || spec.previous_job_id() == pending_state.get_spec().job_id();
+  const bool replaces_job = spec.has_previous_job_id() && log_.is_job_open() &&
+                            protocol::is_successor_of(spec, spec.previous_job_id());
   spec.clear_previous_job_id();
   // A repeated request learns its job's outcome, and does not run the job again.
-  if (is_plan_current && !has_unfinished_job(pending_state) &&
+  if (is_plan_current && (replaces_job || !has_unfinished_job(pending_state)) &&
       !pending_state.has_job_ended(spec.job_id())) {
-    if (has_unfinished_job(log_.get_durable_state())) {
+    if (!replaces_job && has_unfinished_job(log_.get_durable_state())) {
       return log_.call_when_durable([=, this] { submit_job(connection, request); });
     }
     Status error = validate_history_size(spec);
@@ -99,7 +101,6 @@ Status OperatorService::control_job(uint64_t job_id, const pb::ControlRequest& r
       return {};
     case pb::ControlRequest::START_SNAPSHOT:
       return start_snapshot(request.snapshot());
-    case pb::ControlRequest::CANCEL_FOR_RESTORE:
     case pb::ControlRequest::MARK_EXPORTED:
     case pb::ControlRequest::FAIL:
     case pb::ControlRequest::CANCEL:
@@ -174,9 +175,8 @@ void OperatorService::start_publishing() {
 Status OperatorService::end_job(const pb::ControlRequest& request) {
   const protocol::JobState& state = log_.get_durable_state();
   pb::LogRecord record;
-  const bool is_replaced = request.action() == pb::ControlRequest::CANCEL_FOR_RESTORE;
-  if (request.action() == pb::ControlRequest::CANCEL || is_replaced) {
-    record.mutable_job_cancelled()->set_is_replaced(is_replaced);
+  if (request.action() == pb::ControlRequest::CANCEL) {
+    record.mutable_job_cancelled();
   } else if (state.get_sealed_index() == 0) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the job is not sealed: min_clock is {} of {} clocks", state.get_min_clock(),

@@ -9,6 +9,7 @@
 #include "coordinator/log/stored_values.h"
 #include "etcd/value_checksum.h"
 #include "protocol/messaging.h"
+#include "protocol/restored_job.h"
 
 namespace spotps::coordinator {
 namespace {
@@ -45,12 +46,12 @@ void LogWriter::start_term() {
 }
 
 bool LogWriter::is_job_open() const {
-  return has_unfinished_job(get_durable_state()) && has_unfinished_job(pending_state_);
+  return has_unfinished_job(get_durable_state()) && has_unfinished_job(get_pending_state());
 }
 
 bool LogWriter::is_job_running() const {
   return get_durable_state().get_phase() == pb::PHASE_RUNNING &&
-         pending_state_.get_phase() == pb::PHASE_RUNNING &&
+         get_pending_state().get_phase() == pb::PHASE_RUNNING &&
          get_durable_state().get_term().term() == pending_state_.get_term().term();
 }
 
@@ -85,11 +86,20 @@ Status LogWriter::check_base_state_size(const pb::LogRecord& record) const {
 }
 
 Status LogWriter::create_job(const pb::JobSpec& spec) {
-  SPOTPS_CHECK(!has_unfinished_job(get_durable_state()) && !has_unfinished_job(pending_state_));
+  const bool replaces_job = is_job_open();
+  SPOTPS_CHECK(replaces_job ? protocol::is_successor_of(spec, pending_state_.get_spec().job_id())
+                            : !has_unfinished_job(get_durable_state()) &&
+                                  !has_unfinished_job(pending_state_));
   pb::LogRecord record;
   *record.mutable_job_created() = spec;
   RETURN_IF_ERROR(check_base_state_size(record));
+  if (replaces_job) {
+    pb::LogRecord cancellation;
+    cancellation.mutable_job_cancelled();
+    replaced_state_.emplace(pending_state_).apply_record(cancellation);
+  }
   append_and_replace_log(std::move(record));
+  if (replaces_job) call_when_durable([this] { context_.store.compact(); });
   return {};
 }
 
@@ -352,6 +362,9 @@ void LogWriter::finish_write() {
 void LogWriter::cache_write(Write& write) {
   if (!write.batch.empty()) SPOTPS_CHECK(cache_.append_batch(std::move(write.batch)).ok());
   if (write.base_state) cache_.set_base_state(*std::move(write.base_state));
+  if (get_durable_state().get_created_index() == pending_state_.get_created_index()) {
+    replaced_state_.reset();
+  }
   if (write.tail.write_count() % context_.options.log.compaction_write_count == 0) {
     context_.store.compact();
   }

@@ -30,8 +30,11 @@ class LogWriter {
   // Only this state may be revealed to other processes.
   const protocol::JobState& get_durable_state() const { return cache_.get_state(); }
 
-  // The state after every record passed to append; new records are validated against it.
-  const protocol::JobState& get_pending_state() const { return pending_state_; }
+  // The state after every record passed to append; new records are validated against it. Until
+  // the replacement of an unfinished job is durable, it shows only that job's cancellation.
+  const protocol::JobState& get_pending_state() const {
+    return replaced_state_ ? *replaced_state_ : pending_state_;
+  }
 
   // Returns whether the job is unfinished in both states, so that its records may be appended.
   bool is_job_open() const;
@@ -49,6 +52,7 @@ class LogWriter {
 
   // Both replace the log and the history with a base state, in the transaction of their record. If
   // that base state is too large, create_job fails, and end_job leaves this to the next job.
+  // create_job cancels an unfinished job in the same record, and requires that spec succeeds it.
   Status create_job(const pb::JobSpec& spec);
   void end_job(pb::LogRecord record);
 
@@ -107,6 +111,7 @@ class LogWriter {
   const StoreKeys keys_;
   const Callbacks callbacks_;
   protocol::JobState pending_state_;
+  std::optional<protocol::JobState> replaced_state_;  // See get_pending_state.
 
   pb::LogBatch open_batch_;
   size_t open_batch_bytes_ = 0;

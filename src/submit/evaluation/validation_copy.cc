@@ -23,6 +23,7 @@
 #include "protocol/restored_job.h"
 #include "submit/evaluation/validation_manifest.h"
 #include "submit/job_errors.h"
+#include "submit/output/job_output.h"
 #include "submit/planning/job_command.h"
 #include "submit/training/init_model.h"
 
@@ -30,6 +31,7 @@ namespace spotps::submit {
 namespace {
 
 constexpr const char* kBucketDirectoryName = "converted-input";
+constexpr const char* kTemporaryName = "validation.spotps";
 
 uint64_t hash_locations(const SubmitterOptions& options, const pb::JobSpec& spec) {
   uint64_t hash = protocol::get_original_job_id(spec);
@@ -58,6 +60,11 @@ std::vector<std::string> list_file_names(const pb::JobSpec& spec, const pb::Vali
     names.push_back(get_source_copy_name(spec, index));
   }
   return names;
+}
+
+bool is_in_other_output(const SubmitterOptions& options, const pb::ValidationCopy& copy) {
+  return !copy.directory().empty() &&
+         !is_same_directory(copy.directory(), get_copy_directory(options));
 }
 
 // Prefers this machine's file. Returns kNotFound if the copy is lost.
@@ -100,7 +107,7 @@ Result<WrittenFile> write_file(const SubmitterOptions& options, const pb::JobSpe
   const base::StepTimer timer("copying --validation");
   base::FileSystem& file_system = base::get_posix_file_system();
   const std::string& directory = options.scratch_directory;
-  const std::string path = directory + "/validation.spotps";
+  const std::string path = object_store::join_location(directory, kTemporaryName);
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const data::RowCounts counts,
                    data::convert_input(manifest, path, nullptr, /*keeps_bad_rows=*/true));
@@ -217,9 +224,9 @@ Result<pb::ValidationCopy> write_copy(const SubmitterOptions& options,
   // Release 0.4.0 has left this copy of the rows at the submission.
   const std::string earlier_copy =
       fmt::format("{}/validation-{:016x}.spotps", options.scratch_directory, copy.locations_hash());
-  std::error_code error;
-  const bool has_changed_files = std::filesystem::exists(earlier_copy, error) &&
-                                 !has_files_of_earlier_copy(options, spec, earlier_copy);
+  ASSIGN_OR_RETURN(const bool has_earlier_copy, check_path_exists(earlier_copy));
+  const bool has_changed_files =
+      has_earlier_copy && !has_files_of_earlier_copy(options, spec, earlier_copy);
   if (has_changed_files) source.validation_paths = {earlier_copy};
   const Result<pb::Manifest> manifest = make_validation_manifest(source, spec);
   RETURN_IF_ERROR(name_option("--validation", manifest.status()));
@@ -274,14 +281,35 @@ Status upload_copy(const SubmitterOptions& options, const pb::JobSpec& spec,
   const base::StepTimer timer("uploading the copy of --validation");
   for (const std::string& name : list_file_names(spec, copy)) {
     const std::string path = options.scratch_directory + "/" + name;
-    if (std::error_code error; !std::filesystem::exists(path, error)) continue;  // It is deferred.
+    ASSIGN_OR_RETURN(const bool exists, check_path_exists(path));
+    if (!exists) continue;  // It is deferred.
     ASSIGN_OR_RETURN(const auto files, data::list_input_files(path));
     RETURN_IF_ERROR(copy_file(options, files.front(), copy.directory(), name, kRequestCount));
   }
   return {};
 }
 
-// Makes the copy unless it exists.
+// Makes the job's copy in the present --output from the files that locate_file finds.
+Status move_copy(const SubmitterOptions& options, pb::JobSpec& spec) {
+  pb::ValidationCopy copy = spec.submission().validation();
+  for (const std::string& name : list_file_names(spec, copy)) {
+    ASSIGN_OR_RETURN(const std::string location, locate_file(options, spec, name));
+    if (location == object_store::join_location(options.scratch_directory, name)) continue;
+    ASSIGN_OR_RETURN(const auto files, data::list_input_files(location));
+    RETURN_IF_ERROR(base::get_posix_file_system().create_directories(options.scratch_directory));
+    // A partial file must not have the copy's name.
+    RETURN_IF_ERROR(copy_file(options, files.front(), options.scratch_directory, kTemporaryName));
+    RETURN_IF_ERROR(base::get_posix_file_system().rename_path(
+        object_store::join_location(options.scratch_directory, kTemporaryName),
+        object_store::join_location(options.scratch_directory, name)));
+  }
+  copy.set_directory(get_copy_directory(options));
+  if (!options.output_url.empty()) RETURN_IF_ERROR(upload_copy(options, spec, copy));
+  *spec.mutable_submission()->mutable_validation() = copy;
+  return {};
+}
+
+// Makes the copy unless it exists. The copy that file records is the source if the original fails.
 Status attach_source_copy(const SubmitterOptions& options, const std::string& directory,
                           const std::string& name, pb::InputFile& file) {
   const auto find_copy = [&]() -> Status {
@@ -293,10 +321,17 @@ Status attach_source_copy(const SubmitterOptions& options, const std::string& di
     *file.mutable_copy() = copies[0];
     return {};
   };
+  const pb::InputFile recorded_file = file;
   file.clear_copy();
   if (find_copy().ok()) return {};
-  RETURN_IF_ERROR(copy_file(options, file, directory, name));
-  return find_copy();
+  Status status = copy_file(options, file, directory, name);
+  if (!status.ok() && recorded_file.has_copy() &&
+      copy_file(options, recorded_file.copy(), directory, name).ok()) {
+    status = {};
+  }
+  if (status.ok()) status = find_copy();
+  if (!status.ok()) file = recorded_file;  // Its copy may only be unreadable at present.
+  return status;
 }
 
 // The units of a custom job divide the bytes of --validation. A copy of those bytes has the same
@@ -306,7 +341,9 @@ Status pin_source_files(const SubmitterOptions& options, pb::Workload workload, 
   if (manifest.files().empty()) return {};
   const bool was_pinned = spec.submission().has_validation();
   pb::ValidationCopy& copy = *spec.mutable_submission()->mutable_validation();
-  if (copy.directory().empty()) copy.set_directory(get_copy_directory(options));
+  if (copy.directory().empty() || is_in_other_output(options, copy)) {
+    copy.set_directory(get_copy_directory(options));
+  }
   copy.set_file_count(manifest.files_size());
   if (!object_store::is_url(copy.directory())) {
     RETURN_IF_ERROR(base::get_posix_file_system().create_directories(copy.directory()));
@@ -366,13 +403,20 @@ Status pin_validation_rows(const SubmitterOptions& options, const pb::Workload& 
   }
   const pb::ValidationCopy& recorded = spec.submission().validation();
   const bool has_same_locations = recorded.locations_hash() == hash_locations(options, spec);
-  if (has_same_locations) {
+  const bool has_moved = has_same_locations && is_in_other_output(options, recorded);
+  if (has_same_locations && !has_moved) {
     ASSIGN_OR_RETURN(const bool is_intact, has_all_files(options, spec));
     if (is_intact) return {};
   }
   const Result<pb::ValidationCopy> copy = write_copy(options, workload.model(), spec);
   const bool has_same_rows =
       copy.ok() && recorded.rows_hash() != 0 && copy->rows_hash() == recorded.rows_hash();
+  if (has_moved && !has_same_rows) {
+    const Status status = move_copy(options, spec);
+    if (status.ok()) return {};
+    spdlog::warn("cannot take the copy of --validation from the job's earlier --output: {}",
+                 status.message());
+  }
   if (spec.submission().has_validation() && !has_same_rows &&
       (has_same_locations || options.job_id == 0)) {
     return make_error(
@@ -447,8 +491,9 @@ Result<std::optional<pb::Manifest>> open_init_model_copy(const SubmitterOptions&
   return std::optional(std::move(manifest));
 }
 
-Status remove_validation_copy(const pb::JobSpec& spec) {
+Status remove_validation_copy(const SubmitterOptions& options, const pb::JobSpec& spec) {
   const pb::ValidationCopy& copy = spec.submission().validation();
+  if (is_in_other_output(options, copy)) return {};
   for (const std::string& name : list_file_names(spec, copy)) {
     ASSIGN_OR_RETURN(const auto directory, object_store::open_directory(copy.directory()));
     RETURN_IF_ERROR(directory->remove_file(name));

@@ -18,7 +18,8 @@ std::string get_copy_directory(const SubmitterOptions& options);
 // is not read.
 //
 // A lost copy is made again, and so is that of other locations. The rows must then be the recorded
-// ones, unless a command with --job-id has another --validation or none.
+// ones, unless a command with --job-id has another --validation or none. A copy in another --output
+// is read only if it cannot be made again, and the job then no longer needs it.
 Status pin_validation_rows(const SubmitterOptions& options, const pb::Workload& workload,
                            pb::JobSpec& spec);
 
@@ -39,7 +40,8 @@ Result<std::optional<pb::Manifest>> open_init_model_copy(const SubmitterOptions&
                                                          const pb::JobSpec& spec,
                                                          const std::string& model_location);
 
-Status remove_validation_copy(const pb::JobSpec& spec);
+// Leaves a copy that is in another --output.
+Status remove_validation_copy(const SubmitterOptions& options, const pb::JobSpec& spec);
 
 bool compares_with_initial_model(const SubmitterOptions& options, const pb::JobSpec& spec);
 

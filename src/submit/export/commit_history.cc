@@ -19,27 +19,26 @@ void append_line(protocol::UnitId unit, protocol::AttemptId attempt_id, std::str
   fmt::format_to(std::back_inserter(text), "{}\t{}\t{}\n", unit.partition, unit.clock, attempt_id);
 }
 
-// The history of each of the job's snapshots starts with these lines.
+// The history of each of the job's snapshots starts with these lines. Only the present --output is
+// read, because an earlier one may hang.
 Result<std::string> read_restored_history(const SubmitterOptions& options,
                                           const pb::JobSpec& spec) {
   if (!spec.has_restore()) return std::string();
   const pb::Restore& restore = spec.restore();
   const SnapshotStore store(options);
-  std::vector<std::string> locations = {restore.location()};
   ASSIGN_OR_RETURN(const std::vector<SnapshotEntry> entries, store.list_snapshots());
   for (const SnapshotEntry& entry : entries) {
-    if (is_snapshot_of_job(entry, spec)) locations.push_back(store.locate_snapshot(entry.name));
-  }
-  for (const std::string& location : locations) {
-    ASSIGN_OR_RETURN(const auto directory,
-                     object_store::open_directory(location, store.get_retry_policy()));
+    if (!is_snapshot_of_job(entry, spec)) continue;
+    ASSIGN_OR_RETURN(
+        const auto directory,
+        object_store::open_directory(store.locate_snapshot(entry.name), store.get_retry_policy()));
     Result<std::string> text = directory->read_file(kCommitHistoryName);
     if (text.status().code() == ErrorCode::kNotFound) continue;
     RETURN_IF_ERROR(text.status());
     text->resize(std::min<uint64_t>(text->size(), restore.history_bytes()));
     if (base::hash_bytes(*text) == restore.history_checksum()) return text;
   }
-  spdlog::warn("the job's snapshots are lost, so {} has attempt 0 for the restored units",
+  spdlog::warn("--output has no snapshot of the job, so {} has attempt 0 for the restored units",
                kCommitHistoryName);
   std::string text;
   protocol::visit_restored_units(spec, 0,

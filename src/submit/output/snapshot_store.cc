@@ -14,13 +14,18 @@
 #include "base/step_timer.h"
 #include "models/store/stored_model.h"
 #include "object_store/remote_files.h"
-#include "submit/output/job_output.h"
+#include "protocol/restored_job.h"
 #include "submit/planning/job_command.h"
 
 namespace spotps::submit {
 namespace {
 
 constexpr const char* kRestoreMarkerName = "restored";
+constexpr const char* kSuccessorMarkerPrefix = "restored-by-job";
+
+std::string format_successor_name(uint64_t job_id) {
+  return fmt::format("{}{}", kSuccessorMarkerPrefix, job_id);
+}
 
 // The nonce separates the snapshots of two submitters of one job.
 std::string format_name(uint64_t sequence_number, uint64_t job_id, uint32_t nonce) {
@@ -40,6 +45,19 @@ std::optional<SnapshotEntry> parse_name(const std::string& name) {
   return entry;
 }
 
+// A path that is absent, or is no directory, has none.
+Result<std::vector<std::string>> list_local_names(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
+  if (!std::filesystem::status_known(status)) {
+    return make_error(ErrorCode::kIoError, "cannot stat {}: {}", path, error.message());
+  }
+  if (!std::filesystem::is_directory(status)) return std::vector<std::string>();
+  auto names = base::get_posix_file_system().list_directory(path);
+  if (names.status().code() == ErrorCode::kNotFound) return std::vector<std::string>();
+  return names;
+}
+
 }  // namespace
 
 bool is_snapshot_directory(const std::string& location) {
@@ -48,8 +66,11 @@ bool is_snapshot_directory(const std::string& location) {
 }
 
 bool is_snapshot_of_job(const SnapshotEntry& entry, const pb::JobSpec& spec) {
-  return entry.job_id == spec.job_id() ||
-         std::ranges::count(spec.restore().previous_job_ids(), entry.job_id) > 0;
+  return entry.job_id == spec.job_id() || protocol::is_successor_of(spec, entry.job_id);
+}
+
+std::string get_restored_name(const pb::JobSpec& spec) {
+  return std::filesystem::path(spec.restore().location()).filename();
 }
 
 SnapshotStore::SnapshotStore(const SubmitterOptions& options)
@@ -65,15 +86,13 @@ std::string SnapshotStore::locate_snapshot(const std::string& name) const {
 
 Result<std::vector<std::string>> SnapshotStore::list_local_paths() const {
   std::vector<std::string> paths;
-  if (std::error_code error; !std::filesystem::is_directory(location_, error)) return paths;
-  ASSIGN_OR_RETURN(const auto names, base::get_posix_file_system().list_directory(location_));
+  ASSIGN_OR_RETURN(const auto names, list_local_names(location_));
   for (const std::string& name : names) {
     if (!parse_name(name)) continue;
     paths.push_back(name);
-    for (const char* file_name : {models::kManifestName, kRestoreMarkerName}) {
-      const std::string path = object_store::join_location(name, file_name);
-      ASSIGN_OR_RETURN(const bool exists, check_path_exists(locate_snapshot(path)));
-      if (exists) paths.push_back(path);
+    ASSIGN_OR_RETURN(const auto file_names, list_local_names(locate_snapshot(name)));
+    for (const std::string& file_name : file_names) {
+      paths.push_back(object_store::join_location(name, file_name));
     }
   }
   return paths;
@@ -99,6 +118,11 @@ Result<std::vector<SnapshotEntry>> SnapshotStore::list_snapshots() const {
     SnapshotEntry& entry = entries_by_name.try_emplace(name, *new_entry).first->second;
     entry.is_complete |= path == object_store::join_location(name, models::kManifestName);
     entry.is_restored |= path == object_store::join_location(name, kRestoreMarkerName);
+    const std::string prefix = object_store::join_location(name, kSuccessorMarkerPrefix);
+    if (uint64_t job_id = 0;
+        path.starts_with(prefix) && absl::SimpleAtoi(path.substr(prefix.size()), &job_id)) {
+      entry.successor_job_ids.push_back(job_id);
+    }
   }
   std::vector<SnapshotEntry> entries;
   entries.reserve(entries_by_name.size());
@@ -106,10 +130,25 @@ Result<std::vector<SnapshotEntry>> SnapshotStore::list_snapshots() const {
   return entries;
 }
 
+Result<std::unique_ptr<object_store::Directory>> SnapshotStore::open_snapshot(
+    const std::string& name) const {
+  return object_store::open_directory(locate_snapshot(name), retry_);
+}
+
 Status SnapshotStore::mark_restored(const std::string& name) const {
-  ASSIGN_OR_RETURN(const auto directory,
-                   object_store::open_directory(locate_snapshot(name), retry_));
-  return directory->write_file(kRestoreMarkerName, "");
+  ASSIGN_OR_RETURN(const auto directory, open_snapshot(name));
+  RETURN_IF_ERROR(directory->write_file(kRestoreMarkerName, ""));
+  return directory->get_file_size(models::kManifestName).status();
+}
+
+Status SnapshotStore::add_successor(const std::string& name, uint64_t job_id) const {
+  ASSIGN_OR_RETURN(const auto directory, open_snapshot(name));
+  return directory->write_file(format_successor_name(job_id), "");
+}
+
+Status SnapshotStore::remove_successor(const std::string& name, uint64_t job_id) const {
+  ASSIGN_OR_RETURN(const auto directory, open_snapshot(name));
+  return directory->remove_file(format_successor_name(job_id));
 }
 
 Result<std::string> SnapshotStore::create_snapshot(uint64_t sequence_number,
@@ -123,8 +162,7 @@ Result<std::string> SnapshotStore::create_snapshot(uint64_t sequence_number,
 }
 
 Status SnapshotStore::remove_snapshot(const std::string& name) const {
-  ASSIGN_OR_RETURN(const auto directory,
-                   object_store::open_directory(locate_snapshot(name), retry_));
+  ASSIGN_OR_RETURN(const auto directory, open_snapshot(name));
   RETURN_IF_ERROR(directory->remove_file(models::kManifestName));
   if (is_local_) return base::get_posix_file_system().remove_path(locate_snapshot(name));
   ASSIGN_OR_RETURN(const std::vector<std::string> names, directory->list_names());
@@ -146,11 +184,6 @@ void SnapshotStore::remove_snapshots(
     spdlog::warn("snapshots may remain in {}: {}", location_, status.message());
   }
   if (is_local_) ::rmdir(location_.c_str());  // It removes only an empty directory.
-}
-
-void remove_job_snapshots(const SubmitterOptions& options, const pb::JobSpec& spec) {
-  SnapshotStore(options).remove_snapshots(
-      [&](const SnapshotEntry& entry) { return is_snapshot_of_job(entry, spec); });
 }
 
 void remove_all_snapshots(const SubmitterOptions& options) {

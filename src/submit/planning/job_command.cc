@@ -183,13 +183,20 @@ data::ListingFilter make_output_filter(const SubmitterOptions& run) {
 }
 
 Result<std::vector<pb::InputFile>> list_input(const data::InputOptions& input,
-                                              const SubmitterOptions& run) {
+                                              const SubmitterOptions& run,
+                                              bool accepts_missing_location) {
   std::vector<pb::InputFile> all_files;
   const data::Listings cache = input.listings ? *input.listings : data::Listings();
   const auto list_location = [&](uint64_t index, int) -> Result<base::Completion> {
     const std::string& location = input.locations[index];
-    auto files = cache.contains(location) ? cache.at(location) : list_remaining_files(location);
-    if (is_expired_url(location, files.status())) files = std::vector<pb::InputFile>();
+    const bool must_exist =
+        !accepts_missing_location && !location.starts_with(data::kSyntheticPrefix);
+    auto files = cache.contains(location) ? cache.at(location)
+                 : must_exist             ? data::list_input_files(location)
+                                          : list_remaining_files(location);
+    if (!must_exist && is_expired_url(location, files.status())) {
+      files = std::vector<pb::InputFile>();
+    }
     RETURN_IF_ERROR(files.status());
     remove_output_files(location, run, *files);
     return base::Completion([&, files = *std::move(files)]() mutable {
@@ -201,6 +208,11 @@ Result<std::vector<pb::InputFile>> list_input(const data::InputOptions& input,
   RETURN_IF_ERROR(base::run_ordered_tasks(
       input.locations.size(), data::count_listing_threads(input.locations), list_location));
   return all_files;
+}
+
+bool is_same_directory(const std::string& location, const std::string& other_location) {
+  return normalize_location(object_store::join_location(location, "")) ==
+         normalize_location(object_store::join_location(other_location, ""));
 }
 
 uint64_t hash_output_location(const SubmitterOptions& run) {

@@ -45,9 +45,14 @@ Result<std::vector<pb::InputFile>> list_remaining_files(const std::string& locat
 data::ListingFilter make_output_filter(const SubmitterOptions& run);
 
 // Returns the files of all locations, without those of --output, and uses and fills
-// input.listings. A deleted location or an expired URL has none.
+// input.listings. A deleted location or an expired URL has none if accepts_missing_location, and
+// otherwise is an error.
 Result<std::vector<pb::InputFile>> list_input(const data::InputOptions& input,
-                                              const SubmitterOptions& run);
+                                              const SubmitterOptions& run,
+                                              bool accepts_missing_location = true);
+
+// Returns whether two paths or URLs name the same directory. Performs no I/O.
+bool is_same_directory(const std::string& location, const std::string& other_location);
 
 // Returns the value of Submission.output_hash.
 uint64_t hash_output_location(const SubmitterOptions& run);

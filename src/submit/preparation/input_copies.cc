@@ -1,5 +1,6 @@
 #include "submit/preparation/input_copies.h"
 
+#include <absl/functional/function_ref.h>
 #include <google/protobuf/util/message_differencer.h>
 #include <spdlog/spdlog.h>
 
@@ -28,17 +29,14 @@ Status remove_copy(const std::filesystem::path& location) {
   return directory->remove_file(location.filename());
 }
 
-// Records the copies that exist, and returns the indexes of the other files.
-std::vector<int> record_copies(const std::string& directory, std::vector<int> indexes,
-                               pb::Manifest& manifest) {
+// Records the copies that exist at locate_file(index), and returns the indexes of the other files.
+std::vector<int> record_copies(absl::FunctionRef<std::string(int)> locate_file,
+                               std::vector<int> indexes, pb::Manifest& manifest) {
   const auto record_copy = [&](uint64_t task_index) {
     pb::InputFile& file = *manifest.mutable_files(indexes[task_index]);
-    // The job may have been submitted with another --output.
-    Result<pb::InputFile> copy = data::find_seekable_copy(
-        file, file.has_seekable_copy() ? file.seekable_copy().location()
-                                       : locate_copy(directory, manifest, indexes[task_index]));
-    if (!copy.ok() && file.has_seekable_copy())
-      copy = data::find_seekable_copy(file, locate_copy(directory, manifest, indexes[task_index]));
+    const std::string location = locate_file(indexes[task_index]);
+    if (location.empty()) return Status();
+    Result<pb::InputFile> copy = data::find_seekable_copy(file, location);
     file.clear_seekable_copy();
     if (copy.ok()) *file.mutable_seekable_copy() = *std::move(copy);
     return Status();
@@ -83,7 +81,18 @@ Result<bool> add_input_copies(const SubmitterOptions& options, pb::Workload& wor
   if (indexes.empty()) return false;
   pb::Manifest manifest = workload.manifest();
   const std::string directory = get_copy_directory(options);
-  if (const auto missing = record_copies(directory, indexes, manifest); !missing.empty()) {
+  const auto locate_new_copy = [&](int index) {
+    return locate_copy(directory, workload.manifest(), index);
+  };
+  // The job may have been submitted with another --output, which is the last resort.
+  const auto locate_recorded_copy = [&](int index) {
+    return workload.manifest().files(index).seekable_copy().location();
+  };
+  const auto locate_present_copy = [&](int index) {
+    const std::string location = locate_recorded_copy(index);
+    return location.starts_with(directory) ? location : locate_new_copy(index);
+  };
+  if (auto missing = record_copies(locate_present_copy, indexes, manifest); !missing.empty()) {
     const Status status = write_copies(options, directory, missing, manifest);
     RETURN_IF_ERROR(options.check_interrupt());
     if (!status.ok()) {
@@ -92,21 +101,24 @@ Result<bool> add_input_copies(const SubmitterOptions& options, pb::Workload& wor
           "over 10 s",
           status.message());
     }
+    missing = record_copies(locate_new_copy, missing, manifest);
     // An empty copy tells the readers that the file needs seek points.
-    for (const int index : record_copies(directory, missing, manifest))
+    for (const int index : record_copies(locate_recorded_copy, missing, manifest))
       manifest.mutable_files(index)->mutable_seekable_copy()->Clear();
   }
   workload.mutable_manifest()->Swap(&manifest);
   return !google::protobuf::util::MessageDifferencer::Equals(manifest, workload.manifest());
 }
 
-Status remove_input_copies(const pb::JobSpec& spec) {
+Status remove_input_copies(const SubmitterOptions& options, const pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   const auto& files = workload.manifest().files();
+  const std::string directory = get_copy_directory(options);
   std::vector<std::string> locations;
   for (const pb::InputFile& file : files) {
-    if (object_store::is_url(file.seekable_copy().location()))
-      locations.push_back(file.seekable_copy().location());
+    const std::string& location = file.seekable_copy().location();
+    if (object_store::is_url(location) && location.starts_with(directory))
+      locations.push_back(location);
   }
   return base::run_parallel_tasks(locations.size(), base::kIoThreadCount,
                                   [&](uint64_t index) { return remove_copy(locations[index]); });

@@ -11,7 +11,8 @@ namespace spotps::submit {
 // its workers report what is wrong with the input.
 Result<bool> add_input_copies(const SubmitterOptions& options, pb::Workload& workload);
 
-// Removes the copies in a bucket. The command removes local ones with its scratch directory.
-Status remove_input_copies(const pb::JobSpec& spec);
+// Removes the copies in the bucket of --output. The command removes local ones with its scratch
+// directory.
+Status remove_input_copies(const SubmitterOptions& options, const pb::JobSpec& spec);
 
 }  // namespace spotps::submit

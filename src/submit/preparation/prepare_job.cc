@@ -12,6 +12,7 @@
 #include "submit/evaluation/validation_manifest.h"
 #include "submit/job_errors.h"
 #include "submit/planning/job_command.h"
+#include "submit/training/init_model.h"
 #include "submit/training/warm_start.h"
 
 namespace spotps::submit {
@@ -56,6 +57,23 @@ Result<pb::JobSpec> prepare_job(const SubmitterOptions& options, pb::JobSpec spe
   *spec.mutable_prices() = options.prices;
   spec.set_epoch_count(workload.layout().epoch_count());
   return spec;
+}
+
+Status add_init_model_comparison(const SubmitterOptions& options, pb::JobSpec& spec) {
+  if (spec.validation_clock_count() == 0 || spec.validates_init_model() ||
+      !compares_with_initial_model(options, spec)) {
+    return {};
+  }
+  const bool is_requested = options.quality_limits.has_given_max_regression;
+  const Result<std::string> location = locate_planned_init_model(options, spec);
+  const Result<pb::ModelMetadata> metadata =
+      location.ok() ? models::read_model_metadata(*location) : location.status();
+  // A job may outlive a model it has loaded.
+  if (metadata.status().code() == ErrorCode::kNotFound && !is_requested) return {};
+  if (!metadata.ok()) return make_comparison_error(metadata.status());
+  if (!spec.init_model_location().empty()) spec.set_init_model_location(resolve_links(*location));
+  add_init_model_clocks(*metadata, is_requested, spec);
+  return {};
 }
 
 }  // namespace spotps::submit

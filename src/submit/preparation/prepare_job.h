@@ -9,4 +9,8 @@ namespace spotps::submit {
 // input, in the output directory.
 Result<pb::JobSpec> prepare_job(const SubmitterOptions& options, pb::JobSpec spec);
 
+// For the spec of an earlier command. If it is a custom job that lacks the clocks which score
+// --init-model, and a new job with the limits of options would have them, appends them.
+Status add_init_model_comparison(const SubmitterOptions& options, pb::JobSpec& spec);
+
 }  // namespace spotps::submit

@@ -7,10 +7,8 @@
 
 #include "base/file_system.h"
 #include "base/step_timer.h"
-#include "models/workload_packing.h"
 #include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/quality_gate.h"
-#include "submit/evaluation/validation_copy.h"
 #include "submit/evaluation/validation_manifest.h"
 #include "submit/export/commit_history.h"
 #include "submit/export/model_metadata.h"
@@ -19,9 +17,8 @@
 #include "submit/job_errors.h"
 #include "submit/output/job_output.h"
 #include "submit/output/mount_watchdog.h"
-#include "submit/output/snapshot_store.h"
 #include "submit/planning/job_command.h"
-#include "submit/preparation/input_copies.h"
+#include "submit/publication/job_files.h"
 #include "submit/resume/input_check.h"
 #include "submit/resume/model_identity.h"
 #include "table/shard_writer.h"
@@ -174,15 +171,12 @@ Status finish_job(const SubmitterOptions& options, client::OperatorClient& clien
   RETURN_IF_ERROR(
       client.control_job(job_id, client::make_control_request(action, failure_reason), timeout)
           .status());
-  remove_job_files(job.spec());
-  if (!failure_reason.empty()) remove_job_snapshots(options, job.spec());
+  if (failure_reason.empty()) {
+    remove_job_files(options, job.spec());
+  } else {
+    remove_ended_job_files(options, client, job.spec());
+  }
   return {};
-}
-
-void remove_job_files(const pb::JobSpec& spec) {
-  static_cast<void>(remove_input_copies(spec));  // Needs the file list.
-  static_cast<void>(models::remove_workload_file(spec.workload()));
-  static_cast<void>(remove_validation_copy(spec));
 }
 
 }  // namespace spotps::submit

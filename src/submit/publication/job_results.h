@@ -21,11 +21,8 @@ Status write_job_results(const SubmitterOptions& options, client::OperatorClient
 Status check_owns_job(const SubmitterOptions& options, const pb::JobSpec& spec);
 
 // If check_owns_job passes, has "exported" logged, or "failed" if failure_reason is not empty, and
-// calls remove_job_files. A failed job also loses its snapshots.
+// calls remove_job_files or remove_ended_job_files.
 Status finish_job(const SubmitterOptions& options, client::OperatorClient& client, uint64_t job_id,
                   const std::string& failure_reason);
-
-// Removes an ended job's file list and validation copy from its output. Ignores errors.
-void remove_job_files(const pb::JobSpec& spec);
 
 }  // namespace spotps::submit

@@ -10,6 +10,7 @@
 #include "protocol/job_state.h"
 #include "submit/output/job_output.h"
 #include "submit/output/snapshot_store.h"
+#include "submit/publication/job_files.h"
 #include "submit/publication/job_results.h"
 #include "submit/resume/model_identity.h"
 
@@ -44,7 +45,7 @@ Status finish_job_if_sealed(const SubmitterOptions& options, const pb::ModelMeta
   spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());
   const auto request = client::make_control_request(pb::ControlRequest::CANCEL);
   RETURN_IF_ERROR(client->control_job(job_id, request, timeout).status());
-  remove_job_files(job.spec());
+  remove_job_files(options, job.spec());
   return {};
 }
 

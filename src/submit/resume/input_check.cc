@@ -175,6 +175,19 @@ const pb::InputFile* find_new_file(const std::vector<pb::InputFile>& listed_file
   return new_file == listed_files.end() ? nullptr : &*new_file;
 }
 
+const pb::InputFile* find_unlisted_file(const std::vector<pb::InputFile>& listed_files,
+                                        const pb::Workload& workload) {
+  std::set<std::string> identities;
+  for (const pb::InputFile& file : listed_files) {
+    identities.insert(identify_location(file.location()));
+  }
+  for (const pb::InputFile& stored_file : workload.manifest().files()) {
+    const pb::InputFile& file = data::get_source_file(stored_file);
+    if (!identities.contains(identify_location(file.location()))) return &file;
+  }
+  return nullptr;
+}
+
 Result<uint64_t> check_recorded_files(const SubmitterOptions& run, const pb::Workload& workload,
                                       bool was_verified) {
   const std::vector<const pb::InputFile*> files = list_recorded_files(workload);

@@ -20,6 +20,10 @@ std::vector<pb::InputFile*> list_mutable_files(pb::Workload& workload, bool is_v
 const pb::InputFile* find_new_file(const std::vector<pb::InputFile>& listed_files,
                                    const pb::Workload& workload);
 
+// Returns a recorded file with rows that is not among listed_files, or null.
+const pb::InputFile* find_unlisted_file(const std::vector<pb::InputFile>& listed_files,
+                                        const pb::Workload& workload);
+
 // Returns kFailedPrecondition if a recorded file has changed. Otherwise returns the number of files
 // with rows that are deleted or whose URLs have expired; the workers may have finished those. If
 // was_verified, this command has seen the job's input, and any refused HTTP URL counts among them.

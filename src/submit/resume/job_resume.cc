@@ -8,6 +8,7 @@
 #include "data/features/schema_compatibility.h"
 #include "models/store/load_units.h"
 #include "models/workload.h"
+#include "protocol/restored_job.h"
 #include "protocol/spec_version.h"
 #include "submit/evaluation/validation_manifest.h"
 #include "submit/job_errors.h"
@@ -112,24 +113,54 @@ Status check_current_init_model(SubmitterOptions run, const pb::JobSpec& spec) {
   return check_same_init_model(run, spec);
 }
 
-// A built-in model's training does not depend on --validation. A custom job's units divide it.
-Status adopt_current_validation(const SubmitterOptions& run, const pb::Workload& workload,
-                                pb::JobSpec& spec) {
+// Returns kOtherJobUnfinished unless a new job would read exactly the files of workload from
+// input, with their recorded contents. Any error that would end a new job's listing is returned.
+Result<std::vector<pb::InputFile>> list_same_files(const SubmitterOptions& run,
+                                                   std::string_view option,
+                                                   const data::InputOptions& input,
+                                                   const pb::Workload& workload) {
+  auto files = list_input(input, run, /*accepts_missing_location=*/false);
+  RETURN_IF_ERROR(name_option(option, files.status()));
+  if (const pb::InputFile* file = find_new_file(*files, workload)) {
+    return make_error(kOtherJobUnfinished, "{} has new files such as {}", option,
+                      object_store::redact_location(file->location()));
+  }
+  if (const pb::InputFile* file = find_unlisted_file(*files, workload)) {
+    return make_error(kOtherJobUnfinished, "{} lacks files such as {}", option,
+                      object_store::redact_location(file->location()));
+  }
+  const Result<uint64_t> lost_file_count = check_recorded_files(run, workload);
+  if (lost_file_count.status().code() == ErrorCode::kFailedPrecondition) {
+    return make_error(kOtherJobUnfinished, "{}: {}", option, lost_file_count.status().message());
+  }
+  RETURN_IF_ERROR(name_option(option, lost_file_count.status()));
+  if (*lost_file_count == 0) return files;
+  return make_error(ErrorCode::kIoError, "{}: {} of the listed files cannot be read", option,
+                    *lost_file_count);
+}
+
+// See RevisionOptions::requires_current_input.
+Status check_current_input(const JobCommand& command, const pb::Workload& workload,
+                           pb::JobSpec& spec) {
+  const SubmitterOptions& run = command.run;
+  ASSIGN_OR_RETURN(const auto files, list_same_files(run, "--data", command.job.input, workload));
+  record_resume_fingerprints(run, files, workload, spec);
+  RETURN_IF_ERROR(check_current_init_model(run, spec));
+  // A built-in model's training does not depend on --validation. A custom job's units divide it.
   if (!workload.has_validation_manifest()) {
     spec.mutable_submission()->clear_validation();
     return {};
   }
   pb::Workload validation;
   *validation.mutable_manifest() = workload.validation_manifest();
-  Status status = check_recorded_files(run, validation).status();
-  if (status.code() != ErrorCode::kFailedPrecondition) return status;
-  return make_error(kOtherJobUnfinished, "--validation: {}", status.message());
+  for (pb::InputFile& file : *validation.mutable_manifest()->mutable_files()) file.clear_copy();
+  return list_same_files(run, "--validation", {.locations = run.validation_paths}, validation)
+      .status();
 }
 
 // Keeps the job from a later night's command, whose paths are the same but have other contents.
-Status check_job_input(const JobCommand& command, const pb::Workload& workload,
-                       const RevisionOptions& options, pb::JobSpec& spec) {
-  const bool is_sealed = options.is_sealed;
+Status check_job_input(const JobCommand& command, const pb::Workload& workload, bool is_sealed,
+                       pb::JobSpec& spec) {
   const Result<uint64_t> lost_file_count = check_recorded_files(command.run, workload);
   if (lost_file_count.status().code() == ErrorCode::kFailedPrecondition) {
     return make_error(kOtherJobUnfinished, "{}. {}", lost_file_count.status().message(),
@@ -139,10 +170,6 @@ Status check_job_input(const JobCommand& command, const pb::Workload& workload,
   }
   if (!lost_file_count.ok()) return make_unverified_input_error(spec, lost_file_count.status());
   const int file_count = workload.manifest().files_size();
-  if (*lost_file_count > 0 && options.requires_current_input) {
-    return make_error(kOtherJobUnfinished, "--data lacks {} of its {} files", *lost_file_count,
-                      file_count);
-  }
   if (*lost_file_count > 0 && !is_sealed) {
     spdlog::warn("{} of the job's {} files are gone; it pauses if a worker needs one of them",
                  *lost_file_count, file_count);
@@ -160,9 +187,6 @@ Status check_job_input(const JobCommand& command, const pb::Workload& workload,
                         "--data lacks {} of its {} files and has new ones such as {}",
                         *lost_file_count, file_count, location);
     }
-    if (options.requires_current_input) {
-      return make_error(kOtherJobUnfinished, "--data has new files such as {}", location);
-    }
     spdlog::warn("job {} ignores the files that --data has gained since its submission, such as {}",
                  spec.job_id(), location);
   }
@@ -175,7 +199,7 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec,
   const SubmitterOptions& run = command.run;
   const bool is_sealed = options.is_sealed;
   if (run.job_id != 0 && run.job_id != spec.job_id() &&
-      std::ranges::count(spec.restore().previous_job_ids(), run.job_id) == 0) {
+      !protocol::is_successor_of(spec, run.job_id)) {
     return make_error(kOtherJobUnfinished, "--job-id is {}, but the unfinished job is another",
                       run.job_id);
   }
@@ -190,11 +214,9 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec,
                        files));
     if (has_moved) spec.mutable_submission()->set_has_moved_input(true);
   }
-  RETURN_IF_ERROR(check_job_input(command, workload, options, spec));
-  if (options.requires_current_input) {
-    RETURN_IF_ERROR(check_current_init_model(run, spec));
-    RETURN_IF_ERROR(adopt_current_validation(run, workload, spec));
-  }
+  RETURN_IF_ERROR(options.requires_current_input
+                      ? check_current_input(command, workload, spec)
+                      : check_job_input(command, workload, is_sealed, spec));
   const auto revise_manifest = [&](const std::string& scratch_directory, pb::Manifest& manifest) {
     manifest.set_max_bad_row_count(spec.max_bad_row_count());
     return recover_conversions(scratch_directory, is_sealed, manifest);
@@ -208,6 +230,18 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec,
   }
   spec.set_workload(workload.SerializeAsString());
   return spec;
+}
+
+// Only a new or restored job can get further clocks.
+Status check_can_apply_limits(const SubmitterOptions& run, pb::JobSpec spec) {
+  if (spec.validates_init_model() || run.restores_snapshot) return {};
+  RETURN_IF_ERROR(add_init_model_comparison(run, spec));
+  if (!spec.validates_init_model()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "--max-regression is {}, but the unfinished job {} was submitted without the "
+                    "units that score --init-model. Add --restore to continue it from a snapshot "
+                    "with those units, pass --max-regression inf, or {} to discard it",
+                    run.quality_limits.max_regression, spec.job_id(), run.discard_instruction);
 }
 
 }  // namespace
@@ -262,7 +296,10 @@ Result<pb::JobSpec> revise_stored_spec(const JobCommand& command, const pb::JobS
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed) {
   Result<pb::JobSpec> spec = revise_stored_spec(command, stored_spec, {.is_sealed = is_sealed});
-  if (spec.ok()) return spec;
+  if (spec.ok()) {
+    RETURN_IF_ERROR(check_can_apply_limits(command.run, *spec));
+    return spec;
+  }
   return make_error(
       spec.status().code(),
       "{0}\nJob {1} is unfinished. Repeat its command to resume it, add --job-id {1} "

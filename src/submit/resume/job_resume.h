@@ -15,14 +15,16 @@ Status check_may_start_job(const SubmitterOptions& run);
 //
 // Returns kOtherJobUnfinished unless command is the one that submitted the job, or names it with
 // --job-id; and if a recorded file has changed. Without --job-id, the job's files may be gone or
-// --data may have others, but not both.
+// --data may have others, but not both. Fails if the job cannot apply the command's
+// --max-regression.
 Result<pb::JobSpec> make_resumed_spec(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed);
 
 struct RevisionOptions {
   bool is_sealed = false;
-  // The job must have what a new job of the command would read: no file of --data is new or gone,
-  // and --init-model, if it exists, is the same. A built-in model's --validation is copied again.
+  // The job must have what a new job of the command would read: the same files of --data and of a
+  // custom job's --validation, and the same --init-model if that exists. Input that a new job could
+  // not list is an error. A built-in model's --validation is copied again.
   bool requires_current_input = false;
 };
 

@@ -177,12 +177,20 @@ Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::Job
 
 }  // namespace
 
+bool has_file_list_in_other_output(const SubmitterOptions& run, const pb::JobSpec& spec) {
+  pb::Workload workload;
+  return workload.ParseFromString(spec.workload()) && !workload.packed().directory().empty() &&
+         !is_same_directory(workload.packed().directory(), run.get_output_location());
+}
+
 Result<pb::Workload> recover_workload(const JobCommand& command, const pb::JobSpec& stored_spec,
                                       bool is_sealed) {
   Result<pb::Workload> workload = models::parse_workload(stored_spec.workload());
   if (workload.ok()) return workload;
   std::optional<pb::Workload> summary = models::parse_workload_summary(stored_spec.workload());
-  if (workload.status().code() != ErrorCode::kNotFound) return workload;
+  const bool has_left_output =
+      command.run.job_id != 0 && has_file_list_in_other_output(command.run, stored_spec);
+  if (workload.status().code() != ErrorCode::kNotFound && !has_left_output) return workload;
   if (!summary) return recover_legacy_workload(command, stored_spec, workload.status());
   if (is_sealed) {
     ASSIGN_OR_RETURN(const bool is_deleted, is_input_deleted(command));

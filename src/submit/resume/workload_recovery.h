@@ -5,8 +5,11 @@
 
 namespace spotps::submit {
 
-// Returns the workload of stored_spec. If its file list is lost, it makes that again from command,
-// and fails unless it has the job's files.
+// Returns whether the job's file list is stored in an --output other than that of run.
+bool has_file_list_in_other_output(const SubmitterOptions& run, const pb::JobSpec& spec);
+
+// Returns the workload of stored_spec. If its file list is lost, or unreadable in another --output,
+// it makes that again from command, and fails unless it has the job's files.
 //
 // If is_sealed, and the input is lost with the file list, the result's manifests have no files.
 Result<pb::Workload> recover_workload(const JobCommand& command, const pb::JobSpec& stored_spec,

@@ -57,6 +57,25 @@ Result<pb::SnapshotRecord> read_record(const models::ModelFiles& model) {
       model.directory->locate_file(kRecordName), record.format_version(), kRecordFormatVersion);
 }
 
+// The counts only estimate the memory of a restored job, whose specification must stay small.
+void add_row_counts(const pb::ModelMetadata& all_rows, pb::JobSpec& spec) {
+  constexpr size_t kMaxCountedTableCount = 256;
+  std::vector<std::pair<uint64_t, int>> sizes;  // The number of values, and the table's index.
+  const auto count_rows = [&](int index) {
+    return all_rows.tables(index).row_count() +
+           all_rows.tables(index + spec.tables_size()).row_count();
+  };
+  sizes.reserve(spec.tables_size());
+  for (int index = 0; index < spec.tables_size(); ++index) {
+    sizes.emplace_back(count_rows(index) * spec.tables(index).dimension(), index);
+  }
+  std::ranges::sort(sizes, std::greater());
+  sizes.resize(std::min(sizes.size(), kMaxCountedTableCount));
+  for (const auto& [size, index] : sizes) {
+    (*spec.mutable_restore()->mutable_row_counts())[spec.tables(index).name()] = count_rows(index);
+  }
+}
+
 Status add_rows(const pb::SnapshotRecord& record, const object_store::Directory& directory,
                 const object_store::RetryPolicy& retry, pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(const models::ModelFiles rows,
@@ -72,8 +91,8 @@ Status add_rows(const pb::SnapshotRecord& record, const object_store::Directory&
             tables[index].spec(), spec.tables(index % spec.tables_size()))) {
       return make_checksum_error(directory, models::kAllRowsManifestName);
     }
-    (*restore.mutable_row_counts())[tables[index].spec().name()] += tables[index].row_count();
   }
+  add_row_counts(rows.metadata, spec);
   restore.set_rows_identity(record.rows_identity());
   spec.set_load_unit_count(models::count_load_units(rows.metadata));
   return {};
@@ -135,6 +154,13 @@ Result<pb::JobSpec> read_snapshot_job(const std::string& location,
   RETURN_IF_ERROR(add_rows(record, *model.directory, retry, spec));
   RETURN_IF_ERROR(add_units(record, *model.directory, spec));
   return spec;
+}
+
+Result<uint64_t> read_original_job_id(const std::string& location,
+                                      const object_store::RetryPolicy& retry) {
+  ASSIGN_OR_RETURN(const models::ModelFiles model, models::find_model_files(location, retry));
+  ASSIGN_OR_RETURN(const pb::SnapshotRecord record, read_record(model));
+  return protocol::get_original_job_id(record.spec());
 }
 
 Status verify_snapshot_rows(const pb::JobSpec& spec, uint64_t max_block_count,

@@ -21,7 +21,12 @@ struct SnapshotContents {
 // Completes the snapshot whose parts are in directory.
 Status write_snapshot_files(object_store::Directory& directory, const SnapshotContents& contents);
 
-// Both return kDataLoss or kNotFound, naming the file, if the snapshot is corrupt.
+// These return kDataLoss or kNotFound, naming the file, if the snapshot is corrupt, and
+// kFailedPrecondition if it has a later format.
+
+// Returns protocol::get_original_job_id of the snapshot's job.
+Result<uint64_t> read_original_job_id(const std::string& location,
+                                      const object_store::RetryPolicy& retry);
 
 // Verifies everything but the parts. Returns the snapshot's job, with the restore and the load
 // units of a job that continues it.
