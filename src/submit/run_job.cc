@@ -23,6 +23,7 @@
 #include "submit/publication/job_results.h"
 #include "submit/publication/published_job.h"
 #include "submit/resume/job_upgrade.h"
+#include "submit/snapshots/job_cleanup.h"
 #include "submit/snapshots/restore.h"
 #include "submit/snapshots/snapshot_writer.h"
 #include "submit/training/divergence.h"
@@ -66,12 +67,15 @@ class JobRunner {
       if (published_job_id) return confirm_published_model(options_).status();
     }
     ASSIGN_OR_RETURN(started_spec_, start_job(latest_job, std::move(requested_spec)));
-    return train_and_export(started_spec_);
+    RETURN_IF_ERROR(train_and_export(started_spec_));
+    if (latest_job.spec().job_id() == job_id_)
+      remove_earlier_validation_copy(options_, latest_job.spec());
+    return {};
   }
 
   // For the status of run_new_or_unfinished_job, after explain_refusal.
   void clean_up_ended_job(const Status& status) {
-    if (status.code() == kJobCancelled || status.code() == kModelRejected || has_ended_) {
+    if (status.code() == kJobCancelled || status.code() == kModelRejected || may_have_ended_) {
       remove_ended_job_files(options_, client_, started_spec_);
     }
   }
@@ -156,6 +160,7 @@ class JobRunner {
     job.mutable_spec()->set_workload(spec.workload());
     *job.mutable_spec()->mutable_submission() = spec.submission();
     spdlog::info("training is complete; exporting the model");
+    may_have_ended_ = true;  // A verdict on the model fails the job.
     RETURN_IF_ERROR(
         write_job_results(options_, client_, job, workload_, validation, measurements_));
     const Status status = finish_job(options_, client_, spec.job_id(), "");
@@ -334,7 +339,7 @@ class JobRunner {
           client_.call_coordinator(request, pb::Message::kStatusReply, options_.outage_timeout));
       const pb::JobStatus& status = reply.status_reply();
       options_.on_status(status);
-      has_ended_ = !protocol::is_unfinished(status.phase());
+      may_have_ended_ = !protocol::is_unfinished(status.phase());
       measurements_.timeline.add_status(get_seconds_since(options_.start_time), status);
       if (status.phase() == pb::PHASE_RUNNING || status.phase() == pb::PHASE_SEALED) return status;
       // A deposed coordinator may report a pause that has ended, but it cannot answer this request.
@@ -409,7 +414,7 @@ class JobRunner {
   pb::Workload workload_;
   JobMeasurements measurements_;
   bool is_training_delayed_ = false;
-  bool has_ended_ = false;  // According to the last status.
+  bool may_have_ended_ = false;
   // The most training time before this command that no snapshot may include.
   base::Duration unsaved_time_{};
 };

@@ -495,7 +495,9 @@ Status remove_validation_copy(const SubmitterOptions& options, const pb::JobSpec
   const pb::ValidationCopy& copy = spec.submission().validation();
   if (is_in_other_output(options, copy)) return {};
   for (const std::string& name : list_file_names(spec, copy)) {
-    ASSIGN_OR_RETURN(const auto directory, object_store::open_directory(copy.directory()));
+    ASSIGN_OR_RETURN(
+        const auto directory,
+        object_store::open_directory(copy.directory(), {.stop_token = options.stop_token}));
     RETURN_IF_ERROR(directory->remove_file(name));
   }
   return {};

@@ -171,11 +171,7 @@ Status finish_job(const SubmitterOptions& options, client::OperatorClient& clien
   RETURN_IF_ERROR(
       client.control_job(job_id, client::make_control_request(action, failure_reason), timeout)
           .status());
-  if (failure_reason.empty()) {
-    remove_job_files(options, job.spec());
-  } else {
-    remove_ended_job_files(options, client, job.spec());
-  }
+  if (failure_reason.empty()) remove_job_files(options, job.spec());
   return {};
 }
 

@@ -20,8 +20,8 @@ Status write_job_results(const SubmitterOptions& options, client::OperatorClient
 // Returns kOtherJobUnfinished if the log records another --output for the job of spec.
 Status check_owns_job(const SubmitterOptions& options, const pb::JobSpec& spec);
 
-// If check_owns_job passes, has "exported" logged, or "failed" if failure_reason is not empty, and
-// calls remove_job_files or remove_ended_job_files.
+// If check_owns_job passes, has "exported" logged, or "failed" if failure_reason is not empty.
+// Calls remove_job_files in the first case.
 Status finish_job(const SubmitterOptions& options, client::OperatorClient& client, uint64_t job_id,
                   const std::string& failure_reason);
 

@@ -12,9 +12,9 @@
 #include "submit/job_errors.h"
 #include "submit/output/snapshot_store.h"
 #include "submit/preparation/prepare_job.h"
-#include "submit/publication/job_files.h"
 #include "submit/resume/job_resume.h"
 #include "submit/resume/model_identity.h"
+#include "submit/snapshots/job_cleanup.h"
 #include "submit/snapshots/snapshot_files.h"
 
 namespace spotps::submit {

@@ -81,10 +81,10 @@ def test_built_in_model_is_judged_on_the_current_validation(start_train, tmp_pat
 
 @pytest.mark.parametrize("change", ["none", "validation", "worker-command"])
 def test_custom_job_is_restored_only_unchanged(tmp_path, change):
-    def start_cluster(worker_command):
+    def start_cluster(worker_command, *arguments):
         return spotps.LocalCluster(job, output, worker_count=1, worker_command=worker_command,
                                    arguments=["--coordinator-count=1", "--unit-size=10",
-                                              "--snapshot-interval-seconds=0.05"])
+                                              "--snapshot-interval-seconds=0.05", *arguments])
 
     def run_units(cluster, unit_count=None):
         with cluster.connect_worker(pipeline_depth=1) as worker:
@@ -105,7 +105,8 @@ def test_custom_job_is_restored_only_unchanged(tmp_path, change):
     shutil.rmtree(output / "cluster")
     validation_row_count = 40 if change == "validation" else 20
     validation.write_bytes(make_rows(1, validation_row_count))
-    with start_cluster(["sleep", "101" if change == "worker-command" else "100"]) as cluster:
+    with start_cluster(["sleep", "101" if change == "worker-command" else "100"],
+                       *["--restore"] * (change == "none")) as cluster:
         run_units(cluster)
         wait_until((output / "report.json").exists, "the report", DEFAULT_TIMEOUT_SECONDS)
         wait_until((output / "model").exists, "the model")

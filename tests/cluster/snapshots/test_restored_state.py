@@ -46,7 +46,8 @@ def test_open_windows_and_unadmitted_keys_are_restored(tmp_path):
     assert not snapshot["rare"].lookup(KEYS).any() and snapshot["adam"].lookup(KEYS).any()
     shutil.rmtree(output / "cluster")
     for directory, restored_unit_count in [(output, 6), (tmp_path / "expected", 0)]:
-        with spotps.LocalCluster(job, directory, arguments=arguments) as cluster:
+        options = [*arguments, *["--restore"] * (directory == output)]
+        with spotps.LocalCluster(job, directory, arguments=options) as cluster:
             run_units(cluster)
             cluster.wait(DEFAULT_TIMEOUT_SECONDS)
             assert cluster.read_report()["restored_unit_count"] == restored_unit_count

@@ -1,0 +1,123 @@
+"""A job deletes only its own files, and needs none in an output that it has left."""
+
+import json
+
+import pytest
+
+from harness import wait_until
+from job_commands import read_key_counts
+from stalled_jobs import (OUTPUT, SLOW_JOB, finish_job, get_job, list_manifests, list_objects,
+                          read_report, stall_job, start_cluster, start_fast_worker,
+                          write_validated_job)
+from test_resume_faults import LONG_LIST_FILE_COUNT, write_files
+
+
+@pytest.fixture
+def arguments(storage, tmp_path):
+    return [*write_validated_job(tmp_path), "--output", OUTPUT]
+
+
+def start_two_clusters(start_spotps, tmp_path, arguments, snapshot_count):
+    """Returns a cluster and its submitter for a job, and for the job that restores it."""
+    jobs = []
+    for name, count in [("old", 1), ("new", snapshot_count)]:
+        cluster = start_cluster(start_spotps, tmp_path / name)
+        submitter = stall_job(cluster, *arguments, "--work-directory", tmp_path / name / "work",
+                              snapshot_count=count)
+        jobs.append((cluster, submitter))
+    assert "restores snapshot" in submitter.read_log()
+    return jobs
+
+
+# After three snapshots of its own, the restored job has removed the one that it has restored.
+@pytest.mark.parametrize("cancelled_index, snapshot_count", [(0, 0), (0, 3), (1, 1)])
+def test_cancel_leaves_the_files_of_the_other_cluster(storage, start_spotps, tmp_path, arguments,
+                                                      cancelled_index, snapshot_count):
+    jobs = start_two_clusters(start_spotps, tmp_path, arguments, snapshot_count)
+    copies = list_objects(storage, "/converted-input/")
+    cluster, submitter = jobs.pop(cancelled_index)
+    cluster.run_command("cancel").check_returncode()
+    assert submitter.wait_for_exit() == 5
+    assert list_objects(storage, "/converted-input/") == copies != []
+    assert list_manifests(storage)
+
+    (cluster, submitter), = jobs
+    submitter.kill()
+    (tmp_path / "validation.libsvm").unlink()
+    finish_job(cluster, *arguments).wait_for_success()
+    assert list_objects(storage, "/converted-input/") == list_objects(storage, "/snapshots/") == []
+
+
+@pytest.mark.parametrize("snapshot_count", [0, 3])
+def test_cancel_of_an_ancestor_does_not_discard_the_job(storage, start_spotps, tmp_path, arguments,
+                                                        snapshot_count):
+    jobs = start_two_clusters(start_spotps, tmp_path, arguments, snapshot_count)
+    for _, submitter in jobs:
+        submitter.kill()
+    old_cluster = jobs[0][0]
+    old_cluster.run_command("cancel").check_returncode()
+    finish_job(old_cluster, *arguments).wait_for_success()
+    assert read_report(storage)["restored_unit_count"] > 0
+
+
+def test_cancel_of_a_restored_job_discards_its_ancestor(storage, start_spotps, tmp_path, arguments):
+    jobs = start_two_clusters(start_spotps, tmp_path, arguments, snapshot_count=0)
+    for _, submitter in jobs:
+        submitter.kill()
+    new_cluster = jobs[1][0]
+    new_cluster.run_command("cancel").check_returncode()
+    finish_job(new_cluster, *arguments).wait_for_success()
+    assert read_report(storage)["restored_unit_count"] == 0
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_job_moves_without_its_old_output(storage, start_spotps, tmp_path, arguments,
+                                                       is_restored):
+    cluster = start_cluster(start_spotps, tmp_path)
+    stall_job(cluster, *arguments).kill()
+    if is_restored:
+        stall_job(cluster, *arguments, "--restore").kill()
+    paths = []
+
+    def deny_request(request):
+        if not (tmp_path / "out/model").exists():
+            paths.append(request.path)
+        return "deny"
+
+    storage.select_request_fault = deny_request
+    finish_job(cluster, *arguments[:-1], tmp_path / "out",
+               *cluster.get_job_id_arguments()).wait_for_success()
+    report = json.loads((tmp_path / "out/report.json").read_text())
+    assert (report["restored_unit_count"] > 0) == is_restored
+    assert report["validation_example_count"] == 100
+    # The servers may still be uploading a snapshot of the killed submitter, and a new worker tries
+    # in the background whether it could load one.
+    assert [path for path in paths if ".npy" not in path and "/all-rows.json" not in path] == []
+
+
+def test_job_takes_its_copy_of_deleted_validation_along(storage, start_spotps, tmp_path, arguments):
+    cluster = start_cluster(start_spotps, tmp_path)
+    stall_job(cluster, *arguments).kill()
+    (tmp_path / "validation.libsvm").unlink()
+    arguments = [*arguments[:-1], tmp_path / "out", *cluster.get_job_id_arguments()]
+    submitter = cluster.start_submitter(*arguments)
+    wait_until(lambda: "resuming job" in submitter.read_log() or not submitter.is_running())
+    submitter.kill()
+    storage.objects.clear()
+    finish_job(cluster, *arguments).wait_for_success()
+    assert json.loads((tmp_path / "out/report.json").read_text())["validation_example_count"] == 100
+
+
+def test_long_file_list_is_made_again_for_another_output(storage, start_spotps, tmp_path):
+    write_files(tmp_path / "input", LONG_LIST_FILE_COUNT, bytes)
+    arguments = ["--model", "integer", "--data", tmp_path / "input", *SLOW_JOB]
+    cluster = start_cluster(start_spotps, tmp_path)
+    cluster.abandon_job(*arguments, "--output", OUTPUT)
+    assert list_objects(storage, "/.workload-")
+    storage.select_request_fault = lambda request: "deny"
+    arguments += ["--output", tmp_path / "out", "--job-id", get_job(cluster)[0]]
+    submitter = cluster.start_submitter(*arguments)
+    wait_until(lambda: "resuming job" in submitter.read_log() or not submitter.is_running())
+    start_fast_worker(cluster)
+    submitter.wait_for_success()
+    assert read_key_counts(tmp_path / "out") == dict.fromkeys(range(LONG_LIST_FILE_COUNT), 1)
