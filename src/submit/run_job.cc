@@ -67,10 +67,13 @@ class JobRunner {
       if (published_job_id) return confirm_published_model(options_).status();
     }
     ASSIGN_OR_RETURN(started_spec_, start_job(latest_job, std::move(requested_spec)));
-    RETURN_IF_ERROR(train_and_export(started_spec_));
-    if (latest_job.spec().job_id() == job_id_)
+    Status status = train_and_export(started_spec_);
+    const bool has_ended =
+        status.ok() || status.code() == kJobCancelled || status.code() == kModelRejected;
+    if (has_ended && latest_job.spec().job_id() == job_id_) {
       remove_earlier_validation_copy(options_, latest_job.spec());
-    return {};
+    }
+    return status;
   }
 
   // For the status of run_new_or_unfinished_job, after explain_refusal.

@@ -21,8 +21,8 @@ void append_line(protocol::UnitId unit, protocol::AttemptId attempt_id, std::str
 
 // The history of each of the job's snapshots starts with these lines. Only the present --output is
 // read, because an earlier one may hang.
-Result<std::string> read_restored_history(const SubmitterOptions& options,
-                                          const pb::JobSpec& spec) {
+Result<std::string> read_restored_history(const SubmitterOptions& options, const pb::JobSpec& spec,
+                                          bool logs_loss) {
   if (!spec.has_restore()) return std::string();
   const pb::Restore& restore = spec.restore();
   const SnapshotStore store(options);
@@ -38,8 +38,10 @@ Result<std::string> read_restored_history(const SubmitterOptions& options,
     text->resize(std::min<uint64_t>(text->size(), restore.history_bytes()));
     if (base::hash_bytes(*text) == restore.history_checksum()) return text;
   }
-  spdlog::warn("--output has no snapshot of the job, so {} has attempt 0 for the restored units",
-               kCommitHistoryName);
+  if (logs_loss) {
+    spdlog::warn("no snapshot in --output has the restored units' attempts, so {} has 0 for them",
+                 kCommitHistoryName);
+  }
   std::string text;
   protocol::visit_restored_units(spec, 0,
                                  [&](protocol::UnitId unit) { append_line(unit, 0, text); });
@@ -99,7 +101,7 @@ Result<std::string> fetch_commit_history(const SubmitterOptions& options,
   const base::StepTimer timer("checking the commit history");
   HistoryChecker checker(spec);
   protocol::visit_restored_units(spec, 0, [&](protocol::UnitId unit) { checker.add_unit(unit); });
-  ASSIGN_OR_RETURN(std::string text, read_restored_history(options, spec));
+  ASSIGN_OR_RETURN(std::string text, read_restored_history(options, spec, must_be_complete));
   uint64_t line_count = protocol::count_restored_units(spec);
   const auto add_unit = [&](protocol::UnitId unit, protocol::AttemptId attempt_id) {
     if (line_count == unit_count && !must_be_complete) return;  // The job has gone on.

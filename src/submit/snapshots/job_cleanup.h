@@ -16,8 +16,9 @@ void remove_ended_job_files(const SubmitterOptions& options, client::OperatorCli
 void remove_refused_job_files(const SubmitterOptions& options, const pb::JobReply& latest_job,
                               const pb::JobSpec& spec);
 
-// For a job that has moved and is published. earlier_spec is its spec before the move. Removes the
-// user's rows from the earlier --output, unless another job may need them or that takes too long.
+// For a job that may have moved, and has ended. earlier_spec is its spec before the move. Removes
+// the user's rows from the earlier --output, unless another job may need them or that takes too
+// long.
 void remove_earlier_validation_copy(const SubmitterOptions& options,
                                     const pb::JobSpec& earlier_spec);
 

@@ -80,19 +80,21 @@ def test_job_moves_without_its_old_output(storage, start_spotps, tmp_path, argum
     paths = []
 
     def deny_request(request):
-        if not (tmp_path / "out/model").exists():
+        is_from_submitter = "submitter-key" in request.headers["Authorization"]
+        if is_from_submitter and not (tmp_path / "out/model").exists():
             paths.append(request.path)
         return "deny"
 
     storage.select_request_fault = deny_request
-    finish_job(cluster, *arguments[:-1], tmp_path / "out",
-               *cluster.get_job_id_arguments()).wait_for_success()
+    submitter = cluster.start_submitter(*arguments[:-1], tmp_path / "out",
+                                        *cluster.get_job_id_arguments(),
+                                        environment={"AWS_ACCESS_KEY_ID": "submitter-key"})
+    start_fast_worker(cluster)
+    submitter.wait_for_success()
     report = json.loads((tmp_path / "out/report.json").read_text())
     assert (report["restored_unit_count"] > 0) == is_restored
     assert report["validation_example_count"] == 100
-    # The servers may still be uploading a snapshot of the killed submitter, and a new worker tries
-    # in the background whether it could load one.
-    assert [path for path in paths if ".npy" not in path and "/all-rows.json" not in path] == []
+    assert paths == []
 
 
 def test_job_takes_its_copy_of_deleted_validation_along(storage, start_spotps, tmp_path, arguments):
