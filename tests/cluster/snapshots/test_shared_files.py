@@ -72,7 +72,7 @@ def test_cancel_of_a_restored_job_discards_its_ancestor(storage, start_spotps, t
 
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_job_moves_without_its_old_output(storage, start_spotps, tmp_path, arguments,
-                                                       is_restored):
+                                          is_restored):
     cluster = start_cluster(start_spotps, tmp_path)
     stall_job(cluster, *arguments).kill()
     if is_restored:

@@ -130,7 +130,8 @@ def test_stricter_regression_limit_is_applied_or_refused(tmp_path, capfd):
     with start_custom_job(write_custom_job(tmp_path), tmp_path / "night-1") as cluster:
         run_units(cluster)
         cluster.wait()
-    job, output = write_custom_job(tmp_path, init_model=tmp_path / "night-1/model"), tmp_path / "out"
+    job = write_custom_job(tmp_path, init_model=tmp_path / "night-1/model")
+    output = tmp_path / "out"
     stall_custom_job(job, output, "--max-regression=inf")
     with pytest.raises(spotps.Error, match="status 1"):
         start_custom_job(job, output, "--max-regression=0.1").stop()
