@@ -33,7 +33,7 @@ placeholder of the first shape with the padded sum. A penalty's gradient must ta
 class whose `__torch_function__` hands operators a view from that node.
 
 The parameter's shape still changes. A gradient or a penalty that was saved before a growth raises, as in 0.5.0. An `autograd.Function` bypasses `__torch_function__`, so one
-that is given a parameter that grew between lookups now raises PyTorch's shape error.
+that is given a parameter that grew between lookups [now raises](bugs/custom-function-refuses-grown-rows.md).
 
 | Median CPU ms of a unit; PyTorch 2.13, 3 cores of a busy machine, alternating runs | 0.5.0 | Now |
 |---|---|---|

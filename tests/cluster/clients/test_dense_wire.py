@@ -80,7 +80,7 @@ def test_runs_of_a_large_job_have_each_row_once(tmp_path):
             assert worker.job.tables["factors"].is_quantized
             unit_count = worker.job.partition_count * worker.job.clock_count
             for unit in worker.units():
-                if not run_lengths:  # Rounding to 8 bits would lose its small values.
+                if unit.clock == 0:  # Rounding to 8 bits would lose its small values.
                     unit.assign("factors", [0], [EXACT_ROW])
                 elif unit.clock > worker.job.staleness_bound:
                     assert unit.pull("factors", [0]).tolist() == [EXACT_ROW]

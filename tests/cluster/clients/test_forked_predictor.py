@@ -12,7 +12,7 @@ import os, signal, sys, threading
 import spotps
 
 model = spotps.load_model(sys.argv[1])
-for _ in range(30):
+for _ in range(100):
     predictor = spotps.Predictor(model)
     rows = [dict.fromkeys(predictor.columns, 1)]
     expected_predictions = predictor.predict(rows).tolist()

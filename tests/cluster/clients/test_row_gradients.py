@@ -307,6 +307,22 @@ def test_selected_inputs_get_the_gradient_of_a_lookup_before_growth(tmp_path, fe
     assert run_unit(network, tmp_path / "out", process_unit)["rows"].lookup([0]) == 1
 
 
+@pytest.mark.parametrize("passes_view", [True, pytest.param(False, marks=pytest.mark.xfail(
+    strict=True, raises=RuntimeError,
+    reason="journal/bugs/custom-function-refuses-grown-rows.md"))])
+def test_custom_function_takes_a_grown_parameter(tmp_path, few_spare_rows, passes_view):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            loss = network(IDS[:2]).sum() + network(IDS).sum()
+            rows = network.table_rows[:] if passes_view else network.table_rows
+            (loss + checkpoint(torch.sum, rows, use_reentrant=True)).backward()
+
+    table = run_unit(network, tmp_path / "out", process_unit)["rows"]
+    assert table.values.ravel().tolist() == [3, 3, 2, 2, 2]
+
+
 def test_lookups_read_the_parameter(tmp_path):
     network = spotps_torch.Embedding("rows", 1, optimizer="add", padding_idx=1)
 
