@@ -14,6 +14,10 @@ std::string encode_checksum_field(std::string_view contents) {
       .append(reinterpret_cast<const char*>(&checksum), sizeof checksum);
 }
 
+bool parse_message(std::string_view bytes, google::protobuf::MessageLite& message) {
+  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
+
 }  // namespace
 
 std::string serialize_with_checksum(const google::protobuf::MessageLite& message) {
@@ -23,17 +27,21 @@ std::string serialize_with_checksum(const google::protobuf::MessageLite& message
 }
 
 bool parse_with_checksum(std::string_view value, google::protobuf::MessageLite& message) {
-  const auto parse_message = [&message](std::string_view bytes) {
-    return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
-  };
+  if (value.size() < kChecksumFieldBytes) return false;
+  const std::string_view contents = value.substr(0, value.size() - kChecksumFieldBytes);
+  return value.ends_with(encode_checksum_field(contents)) && parse_message(contents, message);
+}
+
+bool parse_without_checksum(std::string_view value, google::protobuf::MessageLite& message) {
   if (value.size() >= kChecksumFieldBytes) {
     const std::string_view contents = value.substr(0, value.size() - kChecksumFieldBytes);
-    const std::string_view field = value.substr(contents.size());
-    if (field == encode_checksum_field(contents)) return parse_message(contents);
+    // Only the tag is damaged.
+    if (value.ends_with(encode_checksum_field(contents).substr(kChecksumTag.size()))) return false;
     // The tag's bytes can also occur inside the last field of a value without a checksum.
-    if (field.starts_with(kChecksumTag) && parse_message(contents)) return false;
+    if (value.substr(contents.size()).starts_with(kChecksumTag) && parse_message(contents, message))
+      return false;
   }
-  return parse_message(value);
+  return parse_message(value, message);
 }
 
 }  // namespace spotps::etcd

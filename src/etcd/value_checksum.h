@@ -12,7 +12,11 @@ namespace spotps::etcd {
 
 std::string serialize_with_checksum(const google::protobuf::MessageLite& message);
 
-// Returns false if value does not parse, or has a checksum that does not match.
+// Returns false unless value has a matching checksum, and parses.
 bool parse_with_checksum(std::string_view value, google::protobuf::MessageLite& message);
+
+// Returns false if value ends with a checksum field, or does not parse. Damage can merge that field
+// into the one before it, so the caller must also check that message is of a release up to 0.3.0.
+bool parse_without_checksum(std::string_view value, google::protobuf::MessageLite& message);
 
 }  // namespace spotps::etcd

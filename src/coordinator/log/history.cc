@@ -39,10 +39,17 @@ UnitRun find_run(const pb::HistoryReply& units, int first_index) {
   return run;
 }
 
+// Only the pages up to format 3, which have no runs, lack a checksum.
+bool parse_page(std::string_view value, pb::HistoryPage& page) {
+  return etcd::parse_with_checksum(value, page) ||
+         (etcd::parse_without_checksum(value, page) && page.runs().empty() &&
+          !page.partition_deltas().empty());
+}
+
 std::optional<DecodedPage> decode_page(const etcd::KeyValue& entry) {
   pb::HistoryPage page;
   DecodedPage decoded;
-  if (!etcd::parse_with_checksum(entry.value, page) ||
+  if (!parse_page(entry.value, page) ||
       !absl::SimpleAtoi(entry.key.substr(entry.key.rfind('/') + 1), &decoded.end_unit_index) ||
       page.clock_deltas_size() != page.partition_deltas_size() ||
       page.attempt_id_deltas_size() != page.partition_deltas_size()) {

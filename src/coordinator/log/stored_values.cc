@@ -10,6 +10,8 @@
 namespace spotps::coordinator {
 namespace {
 
+constexpr uint32_t kFirstChecksummedFormatVersion = 4;
+
 using EntrySpan = std::span<const etcd::KeyValue>;
 
 EntrySpan find_range(EntrySpan entries, const etcd::KeyRange& range) {
@@ -25,6 +27,20 @@ std::string_view find_value(EntrySpan entries, const std::string& key) {
 
 Status make_damage_error(const std::string& key) {
   return make_error(ErrorCode::kDataLoss, "the value of etcd key {} is damaged", key);
+}
+
+// The comparison excludes a format_version that was parsed from the bytes of a checksum.
+bool parse_unchecksummed_tail(std::string_view value, pb::LogTail& tail) {
+  return etcd::parse_without_checksum(value, tail) &&
+         tail.format_version() < kFirstChecksummedFormatVersion &&
+         tail.SerializeAsString() == value;
+}
+
+// An upgrade keeps the base state until the next truncation, so the tail's version does not tell
+// its format. Every term that was written with a checksum has a cluster ID.
+bool parse_unchecksummed_base(std::string_view value, pb::EncodedJobState& base) {
+  return value.empty() || (etcd::parse_without_checksum(value, base) && base.has_term() &&
+                           base.term().cluster_id() == 0);
 }
 
 Status verify_history(const StoreKeys& keys, EntrySpan entries, const pb::EncodedJobState& base) {
@@ -54,7 +70,8 @@ EntrySpan find_batches(const StoreKeys& keys, EntrySpan entries, protocol::LogIn
 
 Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value) {
   pb::LogTail tail;
-  if (!etcd::parse_with_checksum(value, tail)) return make_damage_error(keys.get_tail_key());
+  if (!etcd::parse_with_checksum(value, tail) && !parse_unchecksummed_tail(value, tail))
+    return make_damage_error(keys.get_tail_key());
   if (tail.format_version() >= 1 && tail.format_version() <= kStoreFormatVersion) return tail;
   return make_error(ErrorCode::kDataLoss, "etcd key {} has format_version {}; expected 1 to {}",
                     keys.get_tail_key(), tail.format_version(), kStoreFormatVersion);
@@ -81,7 +98,8 @@ std::string encode_base_state(const protocol::JobState& state) {
 
 Result<pb::EncodedJobState> decode_base_state(const StoreKeys& keys, std::string_view value) {
   pb::EncodedJobState encoded;
-  if (!etcd::parse_with_checksum(value, encoded)) return make_damage_error(keys.get_base_key());
+  if (!etcd::parse_with_checksum(value, encoded) && !parse_unchecksummed_base(value, encoded))
+    return make_damage_error(keys.get_base_key());
   const protocol::UnitNumbering numbering(encoded.spec());
   protocol::UnitIndex unit_index = numbering.get_clock_begin(encoded.min_clock());
   auto& clocks = *encoded.mutable_open_clocks();

@@ -28,7 +28,7 @@ Result<MemberDirectory> read_member_directory(base::FileSystem& file_system, std
   directory.is_voter = std::ranges::count(*names, kVoterFile) > 0;
   const Result<std::string> value = file_system.read_file(directory.path + '/' + kVoterFile);
   pb::MembershipRecords identity;
-  if (value.ok() && !value->empty() && parse_with_checksum(*value, identity))
+  if (value.ok() && parse_with_checksum(*value, identity))
     directory.identity = std::move(identity);
   return directory;
 }

@@ -13,21 +13,32 @@ namespace {
 
 constexpr uint64_t kWriteCount = 9;
 
-// A running job with a base state at batch 4, one history page and two batches.
-std::vector<etcd::KeyValue> make_entries(const StoreKeys& keys, bool has_checksums) {
+// A running job with a base state at batch 4, one history page and two batches. Every checksum
+// depends on seed.
+std::vector<etcd::KeyValue> make_entries(const StoreKeys& keys, bool has_checksums,
+                                         uint64_t seed = 0) {
   const auto serialize_value = [has_checksums](const google::protobuf::MessageLite& message) {
     return has_checksums ? etcd::serialize_with_checksum(message) : message.SerializeAsString();
   };
   pb::EncodedJobState base;
   base.set_log_index(4);
-  base.set_log_hash(77);
+  base.set_log_hash(77 + seed);
+  base.mutable_term()->set_term(1);
+  base.mutable_term()->set_cluster_id(has_checksums ? 3 : 0);
   base.set_phase(pb::PHASE_RUNNING);
   base.set_min_clock(1);
   base.set_committed_unit_count(1);
+  base.set_first_remembered_attempt_id(1);
   pb::HistoryPage page;
-  page.add_partition_deltas(0);
-  page.add_clock_deltas(0);
-  page.add_attempt_id_deltas(5);
+  const auto attempt_id = static_cast<int64_t>(5 + seed);
+  if (has_checksums) {
+    page.add_runs(0);
+    page.add_runs(attempt_id);
+  } else {
+    page.add_partition_deltas(0);
+    page.add_clock_deltas(0);
+    page.add_attempt_id_deltas(attempt_id);
+  }
   std::vector<etcd::KeyValue> entries = {{keys.get_base_key(), serialize_value(base)},
                                          {keys.get_history_key(1), serialize_value(page)}};
   pb::LogTail tail;
@@ -68,20 +79,34 @@ TEST(VerifyStoredLogTest, DetectsEveryMissingKey) {
   }
 }
 
+// About 1.5% of the checksums are valid protobuf, so some seeds have one.
 TEST(VerifyStoredLogTest, DetectsEveryFlippedBit) {
   const StoreKeys keys("spotps/");
-  std::vector<etcd::KeyValue> entries = make_entries(keys, /*has_checksums=*/true);
-  for (auto& [key, value] : entries) {
-    for (size_t bit = 0; bit < 8 * value.size(); ++bit) {
-      // A flip in the checksum's tag can leave an intact message with an unknown field.
-      const size_t suffix_size = value.size() - bit / 8;
-      if (!key.starts_with("spotps/log/") && (suffix_size == 9 || suffix_size == 10)) continue;
-      const char original_byte = value[bit / 8];
-      value[bit / 8] = static_cast<char>(original_byte ^ (1 << bit % 8));
-      EXPECT_FALSE(verify_stored_log(keys, entries).ok()) << key << ", bit " << bit;
-      value[bit / 8] = original_byte;
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    std::vector<etcd::KeyValue> entries = make_entries(keys, /*has_checksums=*/true, seed);
+    ASSERT_TRUE(verify_stored_log(keys, entries).ok());
+    for (auto& [key, value] : entries) {
+      for (size_t bit = 0; bit < 8 * value.size(); ++bit) {
+        const char original_byte = value[bit / 8];
+        value[bit / 8] = static_cast<char>(original_byte ^ (1 << bit % 8));
+        ASSERT_FALSE(verify_stored_log(keys, entries).ok())
+            << "seed " << seed << ", " << key << ", bit " << bit;
+        value[bit / 8] = original_byte;
+      }
     }
   }
+}
+
+TEST(VerifyStoredLogTest, AcceptsReleasedValuesBelowAnUpgradedTail) {
+  const StoreKeys keys("spotps/");
+  std::vector<etcd::KeyValue> entries = make_entries(keys, /*has_checksums=*/false);
+  pb::LogTail tail;
+  ASSERT_TRUE(tail.ParseFromString(entries.back().value));
+  tail.set_format_version(kStoreFormatVersion);
+  entries.back().value = tail.SerializeAsString();
+  EXPECT_FALSE(verify_stored_log(keys, entries).ok());
+  entries.back().value = etcd::serialize_with_checksum(tail);
+  EXPECT_TRUE(verify_stored_log(keys, entries).ok());
 }
 
 }  // namespace
