@@ -340,7 +340,7 @@ MUTATIONS = [
     Mutation(
         "etcd: a dead learner is never removed",
         "src/etcd/supervisor/cluster_join.cc",
-        "if (waited_time < learner_timeout_) {",
+        "if (learner_timer_.get_silent_time(member_.host.now()) < learner_timeout_) {",
         "if (true) {",
         flag="--membership",
     ),

@@ -14,6 +14,7 @@
 #include "coordinator/log/stored_values.h"
 #include "etcd/etcd_executable.h"
 #include "etcd/etcd_store.h"
+#include "etcd/host/membership_service.h"
 #include "etcd/host/supervisor_thread.h"
 #include "etcd/member_addresses.h"
 #include "migration/legacy_etcd_log.h"
@@ -93,7 +94,17 @@ Result<etcd::EtcdStoreOptions> make_existing_store_options(const CoordinatorArgu
   return options;
 }
 
+// Concurrent requests can change the store's endpoint, so any member can be the damaged one.
+void request_verification(const std::vector<std::string>& coordinator_addresses,
+                          const std::string& credentials_directory) {
+  pb::MembershipRequest request;
+  request.set_needs_verification(true);
+  for (const std::string& address : coordinator_addresses)
+    static_cast<void>(etcd::fetch_member_report(address, credentials_directory, request));
+}
+
 etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member,
+                                              const std::string& credentials_directory,
                                               const etcd::MemberSupervisor& supervisor) {
   std::vector<std::string> addresses = member.coordinator_addresses;
   std::rotate(addresses.begin(), std::ranges::find(addresses, member.address), addresses.end());
@@ -101,7 +112,8 @@ etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member,
       .security = member.security,
       .supervised_member_count = static_cast<int>(addresses.size()),
       .check_identity =
-          std::bind_front(&etcd::MemberIdentity::check_records, &supervisor.get_identity())};
+          std::bind_front(&etcd::MemberIdentity::check_records, &supervisor.get_identity()),
+      .on_damaged_read = std::bind_front(request_verification, addresses, credentials_directory)};
   for (const std::string& address : addresses) {
     options.endpoints.push_back(etcd::derive_address(address, etcd::MemberPort::kEtcdClient));
   }
@@ -220,7 +232,8 @@ class CoordinatorProcess {
     ASSIGN_OR_RETURN(supervisor_thread_,
                      etcd::SupervisorThread::start(
                          options, loop_, arguments_.connection.credentials_directory, on_failure));
-    return make_own_store_options(options, supervisor_thread_->get_supervisor());
+    return make_own_store_options(options, arguments_.connection.credentials_directory,
+                                  supervisor_thread_->get_supervisor());
   }
 
   void stop(Status status) {

@@ -204,6 +204,12 @@ class EtcdStore final : public KeyValueStore {
         std::move(done));
   }
 
+  void report_damaged_read() override {
+    pool_.select_endpoint((pool_.get_endpoint_index() + 1) % options_.endpoints.size());
+    if (!options_.on_damaged_read || std::exchange(is_reporting_damage_, true)) return;
+    executor_.run_in_background(options_.on_damaged_read, [this] { is_reporting_damage_ = false; });
+  }
+
   void compact() override {
     if (marked_revision_ == 0) {
       marked_revision_ = last_revision_;
@@ -251,6 +257,7 @@ class EtcdStore final : public KeyValueStore {
   base::Executor& executor_;
   ConnectionPool pool_;
   SlowWriteMonitor write_monitor_;
+  bool is_reporting_damage_ = false;
   std::atomic<int64_t> last_revision_ = 0;
   int64_t marked_revision_ = 0;  // Compacted once history_retention has passed; 0 if none.
   base::TimePoint mark_time_;

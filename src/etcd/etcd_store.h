@@ -20,6 +20,8 @@ struct EtcdStoreOptions {
   int supervised_member_count = 0;
   // A supervised endpoint is used only if this accepts its records. Called on any thread.
   std::function<Status(const std::string& endpoint, const pb::MembershipRecords&)> check_identity;
+  // Called on a background thread after report_damaged_read, and may block.
+  std::function<void()> on_damaged_read;
   // Compaction, which is global to the cluster, keeps the revisions that are younger than this.
   base::Duration history_retention{0};
   std::stop_token stop_token;  // A stop request fails all requests at once.

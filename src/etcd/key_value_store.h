@@ -62,6 +62,9 @@ class KeyValueStore {
   virtual void read_ranges(std::vector<KeyRange> ranges, size_t limit,
                            absl::AnyInvocable<void(Result<std::vector<KeyValue>>)> done) = 0;
 
+  // Reports that a read has returned a damaged value. Later requests go to another member.
+  virtual void report_damaged_read() = 0;
+
   // Discards overwritten and deleted values. Best effort.
   virtual void compact() = 0;
 };

@@ -22,12 +22,12 @@ def offset_address(address, port_offset):
     return f"{host}:{int(port) + port_offset}"
 
 
-def run_etcdctl(endpoint, *arguments, timeout_seconds=5, parse_reply=json.loads):
+def run_etcdctl(endpoint, *arguments, timeout_seconds=5, parse_reply=json.loads, input_text=None):
     """Returns the parsed reply, or None if the command fails."""
     result = subprocess.run(
         ["etcdctl", f"--endpoints={endpoint}", f"--command-timeout={timeout_seconds}s",
          f"--dial-timeout={timeout_seconds}s", "--write-out=json", *map(str, arguments)],
-        capture_output=True, text=True, env={**os.environ, "ETCDCTL_API": "3"})
+        input=input_text, capture_output=True, text=True, env={**os.environ, "ETCDCTL_API": "3"})
     return parse_reply(result.stdout) if result.returncode == 0 else None
 
 
@@ -111,6 +111,13 @@ class CoordinatorGroup:
         for directory in self.data_directories:
             voter_path = max(directory.glob("etcd/member-*")) / "voter"
             wait_until(voter_path.exists, f"{voter_path} exists")
+
+    def find_etcd_leader(self):
+        def is_leader(index):
+            replies = self.run_etcdctl(index, "endpoint", "status", timeout_seconds=1) or []
+            return any(reply["Status"].get("leader") == reply["Status"]["header"]["member_id"]
+                       for reply in replies)
+        return wait_until(lambda: list(filter(is_leader, range(3))), "etcd has a leader")[0]
 
     def get_cluster_id(self, index):
         """Returns the ID that etcd had at the first start. Each recovery stores it in a key."""

@@ -10,11 +10,12 @@ from integer_job import check_job_result, make_job_arguments
 
 
 class StandingCluster:
-    def __init__(self, start_spotps, directory):
+    def __init__(self, start_spotps, directory, server_arguments=()):
         self.directory = directory
         self.coordinators = CoordinatorGroup(start_spotps, directory)
         self.connection_arguments = ["--coordinators", self.coordinators.address_list]
         self.servers = [None] * 3
+        self._server_arguments = server_arguments
         self._server_host = allocate_loopback_host()
         self._start_spotps = start_spotps
         self.coordinators.start(0, 1, 2)
@@ -33,7 +34,7 @@ class StandingCluster:
         self.servers[index] = self.start_command(
             "server", "--listen", f"{self._server_host}:{7001 + index}", "--name",
             f"server-{index}", "--machine", index, "--data-directory",
-            self.directory / f"server-{index}")
+            self.directory / f"server-{index}", *self._server_arguments)
 
     def start_job(self, output_name, arguments, worker_count=2):
         """Returns the submitter and the workers."""

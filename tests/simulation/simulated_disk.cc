@@ -90,6 +90,7 @@ Status SimulatedDisk::create_directories(const std::string& path) {
 
 Result<std::vector<std::string>> SimulatedDisk::list_directory(const std::string& path) {
   if (!entries_.contains(path)) return make_not_found_error(path);
+  if (entries_.at(path)) return make_error(ErrorCode::kIoError, "{} is not a directory", path);
   std::vector<std::string> names;
   for (const std::string& entry : list_tree(path)) {
     if (get_parent(entry) == path) names.push_back(entry.substr(path.size() + 1));

@@ -54,6 +54,7 @@ class SimulatedStore {
         absl::AnyInvocable<void(Result<etcd::TransactionResult>)> done) override;
     void read_ranges(std::vector<etcd::KeyRange> ranges, size_t limit,
                      absl::AnyInvocable<void(Result<std::vector<etcd::KeyValue>>)> done) override;
+    void report_damaged_read() override {}
     void compact() override {}
 
     template <typename Value>

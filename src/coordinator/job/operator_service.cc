@@ -205,16 +205,32 @@ void OperatorService::send_history(net::ConnectionId connection, const pb::Messa
     return send_history_page(connection, protocol::make_reply(request), unit_index,
                              list_cached_units(cache, unit_index, last_index));
   }
+  read_history_page(connection, protocol::make_reply(request), unit_index,
+                    context_.get_running_time());
+}
+
+// A damaged page is read from another member of etcd, until rpc::kReassignmentDeadline has passed
+// since start_time.
+void OperatorService::read_history_page(net::ConnectionId connection, const pb::Message& reply,
+                                        uint64_t unit_index, base::TimePoint start_time) {
   const StoreKeys keys(context_.options.key_prefix);
-  auto handle_entries = [this, connection, reply = protocol::make_reply(request), keys, unit_index,
-                         created_index = cache.get_state().get_created_index()](
-                            const Result<std::vector<etcd::KeyValue>>& entries) {
+  const auto is_same_job = [this, created_index = log_.get_durable_state().get_created_index()] {
+    return created_index == log_.get_durable_state().get_created_index();
+  };
+  auto handle_entries = [=, this](const Result<std::vector<etcd::KeyValue>>& entries) {
     if (!entries.ok()) return;  // The submitter repeats the request.
     // The page may be of a later job if this coordinator has been deposed.
     log_.call_when_durable([=, this, units = decode_history_page(keys, *entries, unit_index)] {
-      if (created_index != log_.get_durable_state().get_created_index()) return;
-      if (!units.ok()) return send_reply(connection, protocol::make_refusal(reply, units.status()));
-      send_history_page(connection, reply, unit_index, *units);
+      if (!is_same_job()) return;
+      if (units.ok()) return send_history_page(connection, reply, unit_index, *units);
+      // The end of a job deletes its pages.
+      if (!log_.is_job_open() || context_.get_time_since(start_time) > rpc::kReassignmentDeadline)
+        return send_reply(connection, protocol::make_refusal(reply, units.status()));
+      spdlog::warn("{}; reading it again", units.status().message());
+      context_.store.report_damaged_read();
+      context_.executor.post_after(rpc::kPollInterval, guard_.wrap([=, this] {
+        if (is_same_job()) read_history_page(connection, reply, unit_index, start_time);
+      }));
     });
   };
   context_.store.read_range(keys.get_history_range(unit_index), 1, guard_.wrap(handle_entries));

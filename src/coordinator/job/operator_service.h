@@ -31,6 +31,8 @@ class OperatorService {
   void start_publishing();
   Status end_job(const pb::ControlRequest& request);
   void send_history(net::ConnectionId connection, const pb::Message& request);
+  void read_history_page(net::ConnectionId connection, const pb::Message& reply,
+                         uint64_t unit_index, base::TimePoint start_time);
   void send_history_page(net::ConnectionId connection, pb::Message reply, uint64_t first_unit_index,
                          pb::HistoryReply units);
   void reply_when_durable(net::ConnectionId connection, const pb::Message& request,

@@ -54,8 +54,9 @@ void LogFollower::continue_after(const Result<Progress>& progress, base::TimePoi
   }
 }
 
-// Only one member's database may be damaged, and its supervisor then replaces that member.
+// The next read goes to another member of etcd.
 Result<LogFollower::Progress> LogFollower::retry_damaged_read(const Status& error) {
+  context_.store.report_damaged_read();
   if (!damage_time_) {
     spdlog::warn("{}; reading it again", error.message());
     damage_time_ = context_.get_running_time();
@@ -68,8 +69,11 @@ Result<LogFollower::Progress> LogFollower::retry_damaged_read(const Status& erro
 Result<LogFollower::Progress> LogFollower::apply_suffix(std::vector<etcd::KeyValue>& entries) {
   if (entries.empty() && cache_.get_tail_index() == 0) return Progress::kCaughtUp;
   if (entries.empty() || entries.back().key != keys_.get_tail_key()) {
-    return make_error(ErrorCode::kDataLoss, "etcd has lost key {} of a log of {} batches",
-                      keys_.get_tail_key(), cache_.get_tail_index() + entries.size());
+    const Status error =
+        make_error(ErrorCode::kDataLoss, "etcd has lost key {} of a log of {} batches",
+                   keys_.get_tail_key(), cache_.get_tail_index() + entries.size());
+    // An empty store has been replaced.
+    return entries.empty() ? Result<Progress>(error) : retry_damaged_read(error);
   }
   Result<pb::LogTail> tail = decode_tail(keys_, entries.back().value);
   if (!tail.ok()) return retry_damaged_read(tail.status());
@@ -111,9 +115,9 @@ Result<LogFollower::Progress> LogFollower::apply_base(std::vector<etcd::KeyValue
   const auto encoded = decode_base_state(keys_, entries.empty() ? "" : entries.front().value);
   if (!encoded.ok()) return retry_damaged_read(encoded.status());
   if (encoded->log_index() <= cache_.get_tail_index()) {
-    return make_error(ErrorCode::kDataLoss,
-                      "etcd has neither log batch {} nor a base state that includes it",
-                      cache_.get_tail_index() + 1);
+    return retry_damaged_read(make_error(
+        ErrorCode::kDataLoss, "etcd has neither log batch {} nor a base state that includes it",
+        cache_.get_tail_index() + 1));
   }
   ASSIGN_OR_RETURN(protocol::JobState base_state, protocol::JobState::restore(*encoded));
   cache_.set_base_state(std::move(base_state));

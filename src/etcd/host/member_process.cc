@@ -7,6 +7,7 @@
 #include <array>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 
 #include "base/child_process.h"
 #include "base/file_system.h"
@@ -79,6 +80,15 @@ Result<std::vector<std::string>> make_common_arguments(const MemberOptions& opti
   // A peer's source address need not match its advertised name. Its certificate is still verified.
   arguments.emplace_back("--experimental-peer-skip-client-san-verification");
   return arguments;
+}
+
+// Returns the line that precedes the stack trace of a Go panic, or "".
+std::string find_panic(const std::string& log_path) {
+  std::ifstream log(log_path);
+  for (std::string line; std::getline(log, line);) {
+    if (line.starts_with("panic: ")) return line;
+  }
+  return "";
 }
 
 }  // namespace
@@ -163,6 +173,7 @@ Status MemberProcess::check_running() {
       // On a full disk, etcd cannot log the cause of its exit.
       const std::string cause = describe_full_disk(std::filesystem::path(log_path_).parent_path());
       if (!cause.empty()) message += "; " + cause;
+      if (const std::string panic = find_panic(log_path_); !panic.empty()) message += "; " + panic;
       message += "; " + base::read_log_tail(log_path_);
     }
     exit_status_ = {ErrorCode::kAborted, std::move(message)};

@@ -33,13 +33,14 @@ struct ReplyHandler final : net::TransportHandler {
 Status check_role(net::PeerRole role, const pb::MembershipRequest& request) {
   using enum net::PeerRole;
   const bool is_recovery = !request.lost_addresses().empty();
-  const bool is_from_bootstrap_member =
-      request.has_bootstrap_proposal() || request.has_log_page_request();
-  if (!(is_recovery && role == kCoordinator) && !(is_from_bootstrap_member && role == kOperator))
+  const bool is_from_coordinator = request.has_bootstrap_proposal() ||
+                                   request.has_log_page_request() || request.needs_verification() ||
+                                   request.outdated_bootstrap_nonce() != 0;
+  if (!(is_recovery && role == kCoordinator) && !(is_from_coordinator && role == kOperator))
     return {};
   return make_error(ErrorCode::kPermissionDenied, "the credentials have role {}; expected {}",
                     net::get_role_name(role),
-                    net::get_role_name(is_from_bootstrap_member ? kCoordinator : kOperator));
+                    net::get_role_name(is_from_coordinator ? kCoordinator : kOperator));
 }
 
 }  // namespace

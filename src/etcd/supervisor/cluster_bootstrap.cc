@@ -9,6 +9,7 @@
 #include "etcd/supervisor/cluster_identity.h"
 #include "etcd/supervisor/key_transfer.h"
 #include "etcd/supervisor/log_inspection.h"
+#include "etcd/supervisor/member_directories.h"
 
 namespace spotps::etcd {
 namespace {
@@ -81,9 +82,14 @@ Result<ClusterBootstrap::Contents> ClusterBootstrap::prepare_contents() {
   ASSIGN_OR_RETURN(const std::string source, select_latest_log(reports, has_all_reports));
   const pb::MemberReport& source_report = reports.at(source);
   if (source_report.has_log()) {
+    const bool uses_credentials = !options_.security.credentials_directory.empty();
+    for (const auto& [address, report] : reports) {
+      if (!report.has_log()) continue;
+      RETURN_IF_ERROR(check_missing_commits(source_report.log().records(), address, report.log(),
+                                            options_.coordinator_addresses, uses_credentials));
+    }
     RETURN_IF_ERROR(check_log_majority(reports, options_.coordinator_addresses,
-                                       member_.state.get_lost_addresses(),
-                                       !options_.security.credentials_directory.empty()));
+                                       member_.state.get_lost_addresses(), uses_credentials));
   }
   if (const std::string selected_address = select_first_member(reports, source);
       selected_address != options_.address) {
@@ -140,7 +146,8 @@ Status ClusterBootstrap::start_cluster(const Contents& contents) {
         RETURN_IF_ERROR(write_bootstrap_record(client, identity));
         return contents.entries ? import_entries(client, *contents.entries, conditions) : Status();
       }));
-  return member_.complete_start(cluster.directory, /*is_joining=*/false, /*is_verified=*/true);
+  RETURN_IF_ERROR(mark_as_promoted(member_.host.get_file_system(), cluster.directory, identity));
+  return member_.complete_start(cluster.directory, /*is_joining=*/false);
 }
 
 }  // namespace spotps::etcd

@@ -31,6 +31,30 @@ bool descends_from_last_writer(const pb::MembershipRecords& records, const pb::L
          std::ranges::count(records.lineage(), writer->nonce(), &pb::BootstrapOrigin::nonce) > 0;
 }
 
+std::optional<uint64_t> count_missing_writes(const pb::MembershipRecords& records,
+                                             const pb::MembershipRecords& other,
+                                             uint64_t write_count) {
+  const auto& lineage = records.lineage();
+  uint64_t shared_count = write_count;
+  // successor is the first bootstrap of records that `other` does not descend from.
+  const auto count_writes_after = [&](auto successor) {
+    if (successor != lineage.end()) shared_count = std::min(shared_count, successor->write_count());
+    return write_count - shared_count;
+  };
+  if (other.lineage().empty()) {
+    return count_writes_after(std::ranges::find_if(lineage, [&other](const auto& bootstrap) {
+      return bootstrap.bootstrap_term() > other.bootstrap_term();
+    }));
+  }
+  for (auto bootstrap = other.lineage().rbegin(); bootstrap != other.lineage().rend();
+       ++bootstrap) {
+    const auto common = std::ranges::find(lineage, bootstrap->nonce(), &pb::BootstrapOrigin::nonce);
+    if (common != lineage.end()) return count_writes_after(std::next(common));
+    shared_count = std::min(shared_count, bootstrap->write_count());
+  }
+  return std::nullopt;
+}
+
 void extend_lineage(const pb::LogSummary& source, pb::MembershipRecords& identity) {
   auto& lineage = *identity.mutable_lineage();
   lineage = source.records().lineage();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,12 @@ bool continues_history(const pb::MembershipRecords& later, const pb::MembershipR
 // Returns false if `other` has writes from a bootstrap that `records` does not descend from.
 // Bootstrap terms cannot order such logs, because a restore from a backup repeats them.
 bool descends_from_last_writer(const pb::MembershipRecords& records, const pb::LogSummary& other);
+
+// Returns how many of the write_count writes of the log with the identity `other` are not in the
+// history of `records`, or nullopt if their lineages have no common bootstrap.
+std::optional<uint64_t> count_missing_writes(const pb::MembershipRecords& records,
+                                             const pb::MembershipRecords& other,
+                                             uint64_t write_count);
 
 // Sets the lineage of identity, which is that of a bootstrap that imports source.
 void extend_lineage(const pb::LogSummary& source, pb::MembershipRecords& identity);

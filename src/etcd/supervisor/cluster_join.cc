@@ -6,6 +6,8 @@
 
 #include "etcd/member_addresses.h"
 #include "etcd/membership_records.h"
+#include "etcd/supervisor/log_inspection.h"
+#include "etcd/supervisor/member_directories.h"
 #include "rpc/timing.h"
 
 namespace spotps::etcd {
@@ -14,8 +16,15 @@ Result<etcd_pb::MemberAddResponse> ClusterJoin::replace_member(EtcdClient& quoru
                                                                uint64_t stop_nonce) {
   ASSIGN_OR_RETURN(const auto list, quorum.list_members());
   if (cluster_id_ != list.header().cluster_id()) {
+    RETURN_IF_ERROR(compare_logs(quorum));
     cluster_id_ = list.header().cluster_id();
     first_call_time_ = member_.host.now();
+    learner_timer_ = ProgressTimer(first_call_time_);
+  }
+  if (!missing_commits_error_.ok()) {
+    RETURN_IF_ERROR(member_.peers.check_own_address(stop_nonce));
+    member_.peers.stop_outdated_cluster(records_.bootstrap_nonce());
+    return missing_commits_error_;
   }
   const base::Duration waited_time = member_.host.now() - first_call_time_;
   if (list.members_size() == 1)
@@ -26,10 +35,22 @@ Result<etcd_pb::MemberAddResponse> ClusterJoin::replace_member(EtcdClient& quoru
     if (has_peer_url(member, peer_url)) {
       RETURN_IF_ERROR(remove_own_member(quorum, member, count_voters(list)));
     } else if (member.is_learner()) {
-      RETURN_IF_ERROR(remove_other_learner(quorum, member, waited_time));
+      RETURN_IF_ERROR(remove_other_learner(quorum, member));
     }
   }
   return quorum.add_learner(peer_url);
+}
+
+// Sets records_ and missing_commits_error_.
+Status ClusterJoin::compare_logs(EtcdClient& quorum) {
+  ASSIGN_OR_RETURN(records_, read_local_records(quorum));
+  ASSIGN_OR_RETURN(const auto log, inspect_log_of_other_bootstrap(options_, member_.host,
+                                                                  records_.bootstrap_nonce()));
+  missing_commits_error_ =
+      log ? check_missing_commits(records_, options_.address, *log, options_.coordinator_addresses,
+                                  !options_.security.credentials_directory.empty())
+          : Status();
+  return {};
 }
 
 // Raft drops a membership change while another is pending, which costs a timeout. So of the two
@@ -63,13 +84,13 @@ Status ClusterJoin::remove_own_member(EtcdClient& quorum, const etcd_pb::Member&
 
 // etcd cannot make a removal conditional, so the learner may be promoted just before it. The
 // revocation keeps the stores from ever counting it as the second voter.
-Status ClusterJoin::remove_other_learner(EtcdClient& quorum, const etcd_pb::Member& learner,
-                                         base::Duration waited_time) const {
-  if (waited_time < learner_timeout_) {
+Status ClusterJoin::remove_other_learner(EtcdClient& quorum, const etcd_pb::Member& learner) {
+  learner_timer_.record_progress(member_.peers.fetch_join_progress(learner), member_.host.now());
+  if (learner_timer_.get_silent_time(member_.host.now()) < learner_timeout_) {
     return make_error(ErrorCode::kUnavailable, "the etcd member {} is joining first",
                       fmt::join(learner.peer_urls(), ","));
   }
-  spdlog::warn("removing the etcd member {}, which has not joined within {:g} s",
+  spdlog::warn("removing the etcd member {}, whose join has made no progress for {:g} s",
                fmt::join(learner.peer_urls(), ","), base::to_seconds(learner_timeout_));
   for (const std::string& peer_url : learner.peer_urls()) {
     RETURN_IF_ERROR(revoke_learner(quorum, peer_url, learner.id()));
@@ -90,29 +111,39 @@ Status ClusterJoin::start_member(EtcdClient& quorum, const etcd_pb::MemberAddRes
   ASSIGN_OR_RETURN(const std::string directory, member_.host.start_joining_member(peer_urls));
   RETURN_IF_ERROR(
       register_learner(quorum, make_peer_url(options_, options_.address), addition.member().id()));
-  ASSIGN_OR_RETURN(const bool is_verified, verify_learner(quorum, addition.member().id()));
+  RETURN_IF_ERROR(verify_learner(quorum, addition.member().id(), directory));
+  RETURN_IF_ERROR(mark_as_promoted(member_.host.get_file_system(), directory, records_));
   RETURN_IF_ERROR(promote_learner(quorum, addition.member().id()));
-  RETURN_IF_ERROR(member_.complete_start(directory, /*is_joining=*/true, is_verified));
+  RETURN_IF_ERROR(member_.complete_start(directory, /*is_joining=*/true));
   spdlog::info("the etcd member has joined as {:x}", addition.member().id());
   return {};
 }
 
-// A learner serves once it has caught up. Returns false if its log could not be read, as when a
-// compaction removes the revision, and kDataLoss if that log is damaged.
-Result<bool> ClusterJoin::verify_learner(EtcdClient& quorum, uint64_t member_id) {
-  Status status;
-  RETURN_IF_ERROR(member_.call_until_success(
+// A learner serves once it has caught up. Returns kDataLoss if its log is damaged.
+Status ClusterJoin::verify_learner(EtcdClient& quorum, uint64_t member_id,
+                                   const std::string& directory) {
+  uint64_t received_bytes = 0;
+  base::TimePoint measurement_time = member_.host.now();
+  const auto publish_progress = [&](uint64_t verified_bytes) {
+    member_.state.publish_join_progress(received_bytes + verified_bytes);
+  };
+  Status status = member_.call_until_success(
       /*is_joining=*/true,
       [&](EtcdClient& client, uint64_t id) -> Status {
-        if (id != member_id) {
-          return make_error(ErrorCode::kAborted, "{} leads to the etcd member {:x}; expected {:x}",
-                            options_.address, id, member_id);
-        }
-        status = verify_member(options_, client);
-        return {};
+        if (id == member_id) return verify_member(options_, client, publish_progress);
+        return make_error(ErrorCode::kAborted, "{} leads to the etcd member {:x}; expected {:x}",
+                          options_.address, id, member_id);
       },
-      &quorum));
-  if (status.code() != ErrorCode::kDataLoss) return status.ok();
+      [&] {
+        // A linearizable read sends a heartbeat, and so starts the catch-up before the next tick.
+        static_cast<void>(read_records(quorum));
+        if (member_.host.now() < measurement_time + rpc::kPollInterval) return;
+        measurement_time = member_.host.now();
+        received_bytes = std::max(
+            received_bytes, measure_directory_size(member_.host.get_file_system(), directory));
+        publish_progress(0);
+      });
+  if (status.code() != ErrorCode::kDataLoss) return status;
   return make_error(ErrorCode::kDataLoss, "the log that etcd's leader has sent is corrupt: {}",
                     status.message());
 }

@@ -1,5 +1,7 @@
 #include "etcd/supervisor/key_transfer.h"
 
+#include <algorithm>
+
 #include "etcd/membership_records.h"
 #include "rpc/timing.h"
 
@@ -10,24 +12,59 @@ namespace {
 constexpr int kMaxBatchEntryCount = 128;
 constexpr size_t kMaxBatchBytes = 1 << 20;
 
+// etcd's error for a read at a revision that a compaction has removed.
+constexpr std::string_view kCompactedRevisionError = "required revision has been compacted";
+
+// Returns the first key after all that start with prefix, or etcd's value for no upper bound.
+std::string get_prefix_end(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return {'\0'};
+  prefix.back() = static_cast<char>(static_cast<unsigned char>(prefix.back()) + 1);
+  return prefix;
+}
+
 }  // namespace
 
-Result<std::vector<KeyValue>> export_entries(EtcdClient& client) {
+// etcd visits every key of a range, whatever the limit. So the range of a page is only the common
+// prefix of the previous page's keys, and that prefix is shortened whenever it has no more keys.
+Result<ExportedEntries> export_entries(EtcdClient& client, const ProgressCallback& on_progress) {
   client.set_timeout(rpc::kReassignmentDeadline);
   etcd_pb::RangeRequest request;
   request.set_key(std::string(1, '\0'));
-  request.set_range_end(request.key());  // No upper bound.
   request.set_limit(kMaxBatchEntryCount);
   request.set_is_serializable(true);
-  std::vector<KeyValue> entries;
-  while (true) {
-    ASSIGN_OR_RETURN(auto response, client.read_range(request));
-    if (response.entries().empty()) return entries;
-    if (request.revision() == 0) request.set_revision(response.header().revision());
-    for (etcd_pb::StoredValue& entry : *response.mutable_entries()) {
+  ExportedEntries exported;
+  uint64_t byte_count = 0;
+  for (std::string prefix;;) {
+    request.set_range_end(get_prefix_end(prefix));
+    Result<etcd_pb::RangeResponse> response = client.read_range(request);
+    if (request.revision() != 0 &&
+        response.status().message().find(kCompactedRevisionError) != std::string::npos) {
+      request.clear_revision();
+      exported.has_one_revision = false;
+      continue;
+    }
+    RETURN_IF_ERROR(response.status());
+    if (request.revision() == 0) request.set_revision(response->header().revision());
+    auto& page = *response->mutable_entries();
+    for (etcd_pb::StoredValue& entry : page) {
+      // The key that etcd returns is stored with the value, so it can differ from the indexed one.
+      if (entry.key() < request.key() || !entry.key().starts_with(prefix))
+        return Status(ErrorCode::kDataLoss, "etcd returns its keys out of order");
       request.set_key(entry.key() + '\0');
+      byte_count += entry.key().size() + entry.value().size();
       if (entry.key().starts_with(kRecordPrefix)) continue;
-      entries.push_back({entry.key(), std::move(*entry.mutable_value())});
+      exported.entries.push_back({entry.key(), std::move(*entry.mutable_value())});
+    }
+    if (on_progress) on_progress(byte_count);
+    if (response->has_more() && !page.empty()) {
+      const std::string& first_key = page.begin()->key();
+      prefix.assign(first_key.begin(), std::ranges::mismatch(first_key, page.rbegin()->key()).in1);
+    } else if (request.range_end() == get_prefix_end("")) {
+      return exported;
+    } else {
+      request.set_key(request.range_end());
+      prefix.pop_back();
     }
   }
 }

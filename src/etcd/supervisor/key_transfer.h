@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "etcd/etcd_client.h"
@@ -10,8 +11,18 @@
 
 namespace spotps::etcd {
 
-// Returns all keys except for the membership records, at one revision of the member's local state.
-Result<std::vector<KeyValue>> export_entries(EtcdClient& client);
+struct ExportedEntries {
+  std::vector<KeyValue> entries;
+  // False if a compaction has removed the first revision, so that later keys are of later ones.
+  bool has_one_revision = true;
+};
+
+// Takes the number of bytes that have been read.
+using ProgressCallback = std::function<void(uint64_t)>;
+
+// Returns all keys of the member's local state, except for the membership records.
+Result<ExportedEntries> export_entries(EtcdClient& client,
+                                       const ProgressCallback& on_progress = {});
 
 // Idempotent. Each transaction requires all conditions, so a delayed copy of it has no effect once
 // one of them is false.

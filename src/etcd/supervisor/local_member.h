@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "etcd/supervisor/key_transfer.h"
 #include "etcd/supervisor/peer_client.h"
 
 namespace spotps::etcd {
@@ -15,8 +16,9 @@ bool is_local_fault(const Status& status);
 // Returns the report of a member that is not stopped.
 pb::MemberReport make_running_report(const MemberOptions& options, uint32_t etcd_series);
 
-// Returns kDataLoss if the database of client's member is damaged.
-Status verify_member(const MemberOptions& options, EtcdClient& client);
+// Returns kDataLoss if the database of client's member is damaged. Any other error proves nothing.
+Status verify_member(const MemberOptions& options, EtcdClient& client,
+                     const ProgressCallback& on_progress = {});
 
 // One coordinator's etcd member, and the steps that a join and a bootstrap share.
 struct LocalMember {
@@ -25,14 +27,14 @@ struct LocalMember {
 
   void publish_running_report(bool has_leader = false);
 
-  // Repeats call until it succeeds. A joining member gives up if the cluster loses its quorum,
-  // because the others then wait for it.
+  // Repeats call until it succeeds, or for rpc::kRecoveryTimeout without join_progress. A joining
+  // member gives up if the cluster loses its quorum, because the others then wait for it.
   Status call_until_success(bool is_joining, const Call& call,
-                            EtcdClient* learner_quorum = nullptr) const;
+                            const std::function<void()>& on_retry = {}) const;
 
-  // Records in etcd and in directory that the member votes. If its log is_verified, that replaces
-  // the earlier directories.
-  Status complete_start(const std::string& directory, bool is_joining, bool is_verified);
+  // Records in etcd and in directory that the member votes, and replaces the earlier directories.
+  // Requires that its log is verified.
+  Status complete_start(const std::string& directory, bool is_joining);
 
   const MemberOptions& options;
   MemberHost& host;

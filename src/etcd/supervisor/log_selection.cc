@@ -33,6 +33,22 @@ bool lacks_unaccepted_writes(const pb::MembershipRecords& records, const pb::Log
          earlier.write_count() > records.branches(index).origin().write_count();
 }
 
+// Returns whether `spotps recover` has restarted the history of records without the log `other`.
+bool is_loss_accepted(const pb::MembershipRecords& records, const pb::MembershipRecords& other) {
+  return std::ranges::any_of(records.branches(), [&other](const pb::HistoryBranch& branch) {
+    return !branch.has_origin() &&
+           std::ranges::count(other.branches(), branch.nonce(), &pb::HistoryBranch::nonce) == 0;
+  });
+}
+
+std::string format_recover_command(const std::vector<std::string>& coordinator_addresses,
+                                   const std::vector<std::string>& lost_addresses,
+                                   bool uses_credentials) {
+  return fmt::format("`spotps recover --coordinators {} --lost {}{}`",
+                     fmt::join(coordinator_addresses, ","), fmt::join(lost_addresses, ","),
+                     uses_credentials ? " --credentials OPERATOR_CREDENTIALS" : "");
+}
+
 }  // namespace
 
 // A legacy log can end in entries that were never committed, so Raft's order applies to it. A state
@@ -160,11 +176,34 @@ Status check_log_majority(const MemberReports& reports,
   return make_error(
       ErrorCode::kFailedPrecondition,
       "the only intact etcd log, that of {}, may lack acknowledged commits: {}. Restart those "
-      "coordinators on their disks, which loses nothing, or accept the loss with `spotps recover "
-      "--coordinators {} --lost {}{}`",
-      holder, fmt::join(descriptions, ", and "), fmt::join(coordinator_addresses, ","),
-      fmt::join(other_addresses, ","),
-      uses_credentials ? " --credentials OPERATOR_CREDENTIALS" : "");
+      "coordinators on their disks, which loses nothing, or accept the loss with {}",
+      holder, fmt::join(descriptions, ", and "),
+      format_recover_command(coordinator_addresses, other_addresses, uses_credentials));
+}
+
+// A write is sent once its predecessor has committed, and makes a quorum store that commit index.
+// So one disk can be one unacknowledged write ahead of both others, but not two.
+Status check_missing_commits(const pb::MembershipRecords& records, const std::string& holder,
+                             const pb::LogSummary& log,
+                             const std::vector<std::string>& coordinator_addresses,
+                             bool uses_credentials) {
+  // A legacy log can end in any number of entries that were never committed.
+  if (log.records().cluster_id() != records.cluster_id() || log.has_legacy_log_end() ||
+      is_loss_accepted(records, log.records())) {
+    return {};
+  }
+  const uint64_t missing_count =
+      count_missing_writes(records, log.records(), log.write_count()).value_or(0);
+  if (missing_count <= 1) return {};
+  std::vector<std::string> other_addresses = coordinator_addresses;
+  std::erase(other_addresses, holder);
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the etcd logs have diverged: {0} has {1} writes that {2} lacks. To discard them, restart "
+      "{0} with an empty directory. To continue from them, restart {3} with empty directories, "
+      "which discards what was committed without {0}, and accept the loss with {4}",
+      holder, missing_count, describe_history(records), fmt::join(other_addresses, " and "),
+      format_recover_command(coordinator_addresses, other_addresses, uses_credentials));
 }
 
 uint64_t compute_bootstrap_term(const MemberReports& reports) {

@@ -44,6 +44,14 @@ Status check_log_majority(const MemberReports& reports,
                           const std::vector<std::string>& coordinator_addresses,
                           const std::set<std::string>& lost_addresses, bool uses_credentials);
 
+// Returns kFailedPrecondition, with the command that continues from log, if log has writes that may
+// have been acknowledged, that the history of records lacks, and whose loss no operator has
+// accepted. holder is the address of the coordinator that has log.
+Status check_missing_commits(const pb::MembershipRecords& records, const std::string& holder,
+                             const pb::LogSummary& log,
+                             const std::vector<std::string>& coordinator_addresses,
+                             bool uses_credentials);
+
 // Returns a term above those of all earlier bootstraps, also of those whose logs are missing.
 uint64_t compute_bootstrap_term(const MemberReports& reports);
 

@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kDirectoryPrefix = "member-";
 constexpr std::string_view kDirectorySuffix = "-v2";
 constexpr const char* kVoterFile = "voter";
+constexpr const char* kPromotionFile = "promotion";
 constexpr const char* kBootstrapTermFile = "/seed-term-v1";
 
 Result<MemberDirectory> read_member_directory(base::FileSystem& file_system, std::string path) {
@@ -26,11 +27,35 @@ Result<MemberDirectory> read_member_directory(base::FileSystem& file_system, std
     return directory;
   }
   directory.is_voter = std::ranges::count(*names, kVoterFile) > 0;
-  const Result<std::string> value = file_system.read_file(directory.path + '/' + kVoterFile);
+  directory.is_promoted = std::ranges::count(*names, kPromotionFile) > 0;
+  const Result<std::string> value = file_system.read_file(
+      directory.path + '/' + (directory.is_voter ? kVoterFile : kPromotionFile));
+  directory.has_empty_voter_file = directory.is_voter && value.ok() && value->empty();
   pb::MembershipRecords identity;
-  if (value.ok() && parse_with_checksum(*value, identity))
-    directory.identity = std::move(identity);
+  if (value.ok() && parse_with_checksum(*value, identity)) directory.identity = std::move(identity);
   return directory;
+}
+
+// Returns the paths of the files at or below path.
+std::vector<std::string> list_files(base::FileSystem& file_system, const std::string& path) {
+  const auto names = file_system.list_directory(path);
+  if (!names.ok()) return {path};
+  std::vector<std::string> paths;
+  for (const std::string& name : *names) {
+    std::ranges::move(list_files(file_system, fmt::format("{}/{}", path, name)),
+                      std::back_inserter(paths));
+  }
+  return paths;
+}
+
+// Within one bootstrap, Raft guarantees that a voter has every committed write of an earlier one.
+bool has_all_writes(const pb::MembershipRecords& identity, const pb::MembershipRecords& other) {
+  if (!continues_history(identity, other) || identity.branches_size() != other.branches_size())
+    return false;
+  if (identity.bootstrap_nonce() != 0 && identity.bootstrap_nonce() == other.bootstrap_nonce())
+    return true;
+  return other.has_inspected_write_count() &&
+         count_missing_writes(identity, other, other.inspected_write_count()) == 0;
 }
 
 }  // namespace
@@ -67,6 +92,30 @@ Result<std::string> create_member_directory(base::FileSystem& file_system,
 
 std::string get_scratch_directory(const std::string& root) { return root + "/scratch"; }
 
+uint64_t measure_directory_size(base::FileSystem& file_system, const std::string& directory) {
+  uint64_t byte_count = 0;
+  for (const std::string& path : list_files(file_system, directory)) {
+    const auto file = file_system.open_file(path, base::OpenMode::kRead);
+    const Result<uint64_t> size = file.ok() ? (*file)->get_size() : file.status();
+    if (size.ok()) byte_count += *size;
+  }
+  return byte_count;
+}
+
+Status sync_member_directory(base::FileSystem& file_system, const std::string& directory) {
+  for (const std::string& path : list_files(file_system, directory)) {
+    ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, base::OpenMode::kUpdate));
+    RETURN_IF_ERROR(file->sync());
+  }
+  return {};
+}
+
+Status mark_as_promoted(base::FileSystem& file_system, const std::string& directory,
+                        const pb::MembershipRecords& identity) {
+  return file_system.write_file_atomically(directory + '/' + kPromotionFile,
+                                           serialize_with_checksum(identity));
+}
+
 Status mark_as_voter(base::FileSystem& file_system, const std::string& directory,
                      const pb::MembershipRecords& identity) {
   return file_system.write_file_atomically(directory + '/' + kVoterFile,
@@ -79,8 +128,7 @@ Status remove_replaced_directories(base::FileSystem& file_system, const std::str
   ASSIGN_OR_RETURN(const auto directories, list_member_directories(file_system, root));
   for (const MemberDirectory& other : directories) {
     if (other.path == directory) continue;
-    if (!other.is_voter || (other.identity && continues_history(identity, *other.identity) &&
-                            identity.branches_size() == other.identity->branches_size())) {
+    if (!other.is_voter || (other.identity && has_all_writes(identity, *other.identity))) {
       RETURN_IF_ERROR(file_system.remove_path(other.path));
       continue;
     }

@@ -42,26 +42,13 @@ bool is_etcd_too_old(const LocalMember& member, const Status& start_status) {
          });
 }
 
-// A new member copies the leader's database, and cannot join while that is damaged. member_ids are
-// those of the previous call.
-Status verify_after_membership_change(const LocalMember& member, EtcdClient& client,
-                                      std::set<uint64_t>& member_ids) {
-  ASSIGN_OR_RETURN(const auto list, client.list_members());
-  const bool is_first_call = member_ids.empty();
-  bool has_new_member = false;
-  for (const auto& entry : list.members()) has_new_member |= member_ids.insert(entry.id()).second;
-  if (is_first_call || !has_new_member) return {};
-  ASSIGN_OR_RETURN(EtcdClient reader, member.host.connect_to_member(member.options.address));
-  return verify_member(member.options, reader);
-}
-
 }  // namespace
 
 Status MemberSupervisor::load_stored_state() {
   ASSIGN_OR_RETURN(const auto directories,
                    list_member_directories(host_.get_file_system(), options_.data_directory));
   for (const MemberDirectory& directory : directories) {
-    if (directory.identity) member_.identity.set_records(*directory.identity);
+    if (directory.is_voter && directory.identity) member_.identity.set_records(*directory.identity);
   }
   RETURN_IF_ERROR(member_.state.load_bootstrap_term());
   member_.publish_running_report();
@@ -152,6 +139,7 @@ Result<MemberSupervisor::Transition> MemberSupervisor::select_start(StartAttempt
       return Transition{Phase::kJoining};
     }
     error = addition.status();
+    if (is_local_fault(error)) return error;
   } else {
     auto contents = bootstrap.prepare_contents();
     if (contents.ok()) {
@@ -196,6 +184,23 @@ MemberSupervisor::Transition MemberSupervisor::monitor_voter() {
   return {Phase::kStopped, *options_.restart_delay};
 }
 
+// A new member copies the leader's database, and cannot join while that is damaged.
+void MemberSupervisor::verify_voter(VoterHealth& health, EtcdClient& client) {
+  if (health.is_corrupt) return;
+  health.needs_verification |= member_.state.take_verification_request();
+  if (const auto list = client.list_members(); list.ok()) {
+    const bool is_first_list = health.member_ids.empty();
+    for (const etcd_pb::Member& member : list->members())
+      health.needs_verification |= health.member_ids.insert(member.id()).second && !is_first_list;
+  }
+  if (!health.needs_verification) return;
+  Result<EtcdClient> reader = host_.connect_to_member(options_.address);
+  const Status status = reader.ok() ? verify_member(options_, *reader) : reader.status();
+  health.needs_verification = !status.ok();
+  health.is_corrupt = status.code() == ErrorCode::kDataLoss;
+  if (health.is_corrupt) spdlog::warn("the etcd log is corrupt: {}", status.message());
+}
+
 bool MemberSupervisor::should_stop_voter(VoterHealth& health) {
   const PeerClient& peers = member_.peers;
   Result<EtcdClient>& client = health.client;
@@ -224,9 +229,16 @@ bool MemberSupervisor::should_stop_voter(VoterHealth& health) {
       spdlog::warn("a peer's etcd is too old to join: stopping this member, to restart etcd");
       return true;
     }
-    if (const Status error = verify_after_membership_change(member_, *client, health.member_ids);
-        error.code() == ErrorCode::kDataLoss) {
-      spdlog::warn("the etcd log is corrupt: {}; stopping this member", error.message());
+    if (records.ok() &&
+        member_.state.take_outdated_bootstrap_nonce() == records->bootstrap_nonce()) {
+      spdlog::warn("a peer's log has commits that this etcd lacks: stopping this member");
+      return true;
+    }
+    health.needs_verification |= records.ok() && records->is_damaged();
+    verify_voter(health, *client);
+    // While a peer is down, a stop would end the quorum, and no recovery could restore it.
+    if (health.is_corrupt && peers.can_replace_member()) {
+      spdlog::warn("stopping this member, to replace its corrupt etcd log");
       return true;
     }
   } else if ((host_.now() - health.last_leader_time >

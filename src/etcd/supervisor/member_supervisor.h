@@ -23,6 +23,8 @@ namespace spotps::etcd {
 // - A log is verified before it is offered for a bootstrap, and before its member is promoted. A
 //   member joins only its own history (MemberIdentity), unless both peers serve another of the same
 //   cluster.
+// - A member whose log has commits that the cluster lacks does not join. It stops the cluster,
+//   which then waits for an operator.
 // - A minority of the logs is used only after `spotps recover` has declared the others lost.
 class MemberSupervisor {
  public:
@@ -78,6 +80,8 @@ class MemberSupervisor {
     base::TimePoint last_leader_time;
     int failed_read_count = 0;
     std::set<uint64_t> member_ids;
+    bool needs_verification = false;  // Until a verification has completed.
+    bool is_corrupt = false;
   };
 
   Result<Transition> run_phase(Phase phase);
@@ -85,6 +89,7 @@ class MemberSupervisor {
   Result<Transition> select_start(StartAttempt& attempt);
   Transition begin_voting();
   Transition monitor_voter();
+  void verify_voter(VoterHealth& health, EtcdClient& client);
   bool should_stop_voter(VoterHealth& health);
 
   const MemberOptions& options_;

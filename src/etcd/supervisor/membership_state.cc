@@ -47,6 +47,26 @@ std::string MembershipState::get_start_error() const {
   return report_.start_error();
 }
 
+void MembershipState::publish_join_progress(uint64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  report_.set_join_progress(byte_count);
+}
+
+uint64_t MembershipState::get_join_progress() const {
+  const std::lock_guard lock(mutex_);
+  return report_.join_progress();
+}
+
+bool MembershipState::take_verification_request() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(needs_verification_, false);
+}
+
+std::optional<uint64_t> MembershipState::take_outdated_bootstrap_nonce() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(outdated_bootstrap_nonce_, std::nullopt);
+}
+
 std::set<std::string> MembershipState::get_lost_addresses() const {
   const std::lock_guard lock(mutex_);
   if (host_.now() > lost_addresses_expiry_) return {};
@@ -88,6 +108,9 @@ pb::MemberReport MembershipState::answer_request(const pb::MembershipRequest& re
     // A declaration applies to one outage, and must not authorize the recovery of a later one.
     lost_addresses_expiry_ = host_.now() + rpc::kRecoveryTimeout;
   }
+  needs_verification_ |= request.needs_verification();
+  if (request.outdated_bootstrap_nonce() != 0)
+    outdated_bootstrap_nonce_ = request.outdated_bootstrap_nonce();
   pb::MemberReport reply = report_;
   reply.set_is_proposal_accepted(request.has_bootstrap_proposal() &&
                                  accept_proposal(request.bootstrap_proposal()));

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -31,6 +32,14 @@ class MembershipState {
   void publish_start_error(std::string error);
   std::string get_start_error() const;
 
+  // Sets and returns the join_progress of the published report.
+  void publish_join_progress(uint64_t byte_count);
+  uint64_t get_join_progress() const;
+
+  // These return a field of the requests since the previous call; see MembershipRequest.
+  bool take_verification_request();
+  std::optional<uint64_t> take_outdated_bootstrap_nonce();
+
   // Returns what `spotps recover` has declared.
   std::set<std::string> get_lost_addresses() const;
 
@@ -51,6 +60,8 @@ class MembershipState {
   uint64_t bootstrap_term_ = 0;
   std::set<std::string> lost_addresses_;
   base::TimePoint lost_addresses_expiry_;
+  bool needs_verification_ = false;
+  std::optional<uint64_t> outdated_bootstrap_nonce_;
 };
 
 // Returns whether error, the result of a MembershipRequest, shows that a process has answered.

@@ -122,6 +122,26 @@ bool PeerClient::is_restart_pending() const {
                           }));
 }
 
+bool PeerClient::can_replace_member() const {
+  return !peer_addresses_.empty() && collect_reports().ok();
+}
+
+void PeerClient::stop_outdated_cluster(uint64_t bootstrap_nonce) const {
+  pb::MembershipRequest request;
+  request.set_outdated_bootstrap_nonce(bootstrap_nonce);
+  for (const std::string& address : peer_addresses_)
+    static_cast<void>(host_.fetch_member_report(address, request));
+}
+
+uint64_t PeerClient::fetch_join_progress(const etcd_pb::Member& learner) const {
+  for (const std::string& address : peer_addresses_) {
+    if (!has_peer_url(learner, make_peer_url(options_, address))) continue;
+    const Result<pb::MemberReport> report = host_.fetch_member_report(address, {});
+    if (report.ok()) return report->join_progress();
+  }
+  return 0;
+}
+
 bool PeerClient::does_peer_need_new_cluster() const {
   const Result<MemberReports> reports = collect_reports();
   return reports.ok() && std::ranges::any_of(*reports, [](const auto& entry) {

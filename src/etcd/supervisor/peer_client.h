@@ -37,6 +37,15 @@ class PeerClient {
   // bootstrap, and one is waiting to.
   bool is_restart_pending() const;
 
+  // Returns whether there are peers, and each can take part in a bootstrap.
+  bool can_replace_member() const;
+
+  // Asks the peers to stop their members, if those are of the bootstrap with bootstrap_nonce.
+  void stop_outdated_cluster(uint64_t bootstrap_nonce) const;
+
+  // Returns the join_progress of the coordinator of learner, or 0 if it does not answer.
+  uint64_t fetch_join_progress(const etcd_pb::Member& learner) const;
+
   bool does_peer_need_new_cluster() const;
   bool do_peers_have_leader() const;
 

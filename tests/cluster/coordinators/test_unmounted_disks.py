@@ -221,6 +221,50 @@ def test_job_pauses_after_recover_if_the_servers_have_later_commits(job):
     assert "is kept" not in submitter.read_log()
 
 
+def restart_from_two_stale_logs(job):
+    """Coordinator 0 starts on an old copy, 1 without its disk, and 2 on a disk that lags."""
+    job.group.save_disk(0)
+    job.group.kill(2)
+    job.wait_for_acknowledgements()
+    job.group.kill(0, 1)
+    job.kill_clients_and_servers()
+    job.group.restore_disk(0)
+    os.rename(job.group.data_directories[1], f"{job.group.data_directories[1]}.old")
+    job.group.start(0, 1, 2)
+    job.group.wait_for_voters()
+    job.cluster.wait_for_status()
+
+
+@pytest.mark.parametrize("restarted_indexes", [(1,), (0, 1, 2)])
+def test_job_waits_for_the_commits_on_a_returning_disk(job, restarted_indexes):
+    restart_from_two_stale_logs(job)
+    job.group.kill(*restarted_indexes)
+    job.mount_disk("coordinator", 1)
+    job.group.start(*restarted_indexes)
+    job.group.wait_for_recover_command(0, 2)
+    assert "logs have diverged" in job.cluster.run_command("status", check=False).stderr
+    for index in (0, 2):
+        job.group.kill(index)
+        job.group.erase_disk(index)
+        job.group.start(index)
+    job.group.accept_loss(0, 2)
+    job.finish_and_check()
+
+
+def test_cluster_continues_once_a_later_disk_is_discarded(job):
+    restart_from_two_stale_logs(job)
+    job.group.write_keys(0)
+    job.group.kill(1)
+    job.mount_disk("coordinator", 1)
+    job.group.start(1)
+    job.group.wait_for_recover_command(0, 2)
+    job.group.kill(1)
+    job.group.erase_disk(1)
+    job.group.start(1)
+    job.group.check_keys()
+    job.cluster.wait_for_status()
+
+
 @pytest.mark.parametrize("has_old_copy", [False, True])
 def test_later_log_replaces_one_that_the_servers_contradict(job, has_old_copy):
     job.restart_from_stale_log()

@@ -22,10 +22,9 @@ def test_simulated_jobs_finish_and_regain_their_replicas():
         assert_seed_passes(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/interrupted-promotion-counts-as-lost-disk.md")
 def test_interrupted_promotion_and_a_lost_machine_need_only_one_declaration():
-    assert_seed_passes(7137, "--membership")
+    for seed in (569, 7137):
+        assert_seed_passes(seed, "--membership")
 
 
 LARGE_ROW_SEEDS = [28195, 35439, 35915, 54591, 54735, 77955]

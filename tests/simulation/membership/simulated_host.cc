@@ -137,8 +137,9 @@ Result<pb::MemberReport> SimulatedHost::fetch_member_report(const std::string& a
 Result<etcd::StoredLog> SimulatedHost::read_log(const std::string& directory, bool) {
   RETURN_IF_ERROR(sleep_for(simulator_.draw_duration(20ms, 500ms)));
   const RaftModel::MemberPointer copy = environment_.raft.load_member(get_file_system(), directory);
-  if (!copy || !copy->get_state().is_voter(copy->id))
-    return Status(ErrorCode::kDataLoss, "etcd refuses the directory");
+  if (!copy) return Status(ErrorCode::kDataLoss, "etcd refuses the directory");
+  if (!copy->get_state().is_voter(copy->id))
+    return Status(ErrorCode::kDataLoss, std::string(etcd::kLearnerLogError));
   etcd::EtcdClient client = make_client([&copy](auto, const std::string& request, auto) {
     return EtcdService::read_range(*copy, request);
   });

@@ -115,6 +115,42 @@ TEST(SelectLatestLogTest, BranchOfRelease040DoesNotSupersedeALongerLog) {
   }
 }
 
+TEST(CheckMissingCommitsTest, RefusesALogThatIsTwoWritesAheadOfTheHistory) {
+  const pb::MemberReport empty = make_empty_report();
+  const auto make_first_log = [&empty](uint64_t write_count) {
+    return make_bootstrapped_report(empty, 0, 1, write_count);
+  };
+  const pb::MemberReport cluster = make_bootstrapped_report(make_first_log(10), 2, 2, 50);
+  pb::MemberReport recovered = cluster;
+  recovered.mutable_log()->mutable_records()->add_branches()->set_nonce(2);
+  pb::MemberReport released = make_log_report(0, 9);
+  released.mutable_log()->set_write_count(12);
+  const struct {
+    const char* name;
+    pb::MemberReport cluster, returning;
+    bool may_join;
+  } test_cases[] = {
+      {"lagging", cluster, make_first_log(3), true},
+      {"imported", cluster, make_first_log(10), true},
+      {"one unacknowledged write", cluster, make_first_log(11), true},
+      {"two writes", cluster, make_first_log(12), false},
+      {"accepted loss", recovered, make_first_log(12), true},
+      {"same bootstrap", make_first_log(3), make_first_log(12), true},
+      {"two bootstraps ago", make_bootstrapped_report(cluster, 3, 3, 5), make_first_log(12), false},
+      {"abandoned bootstrap", cluster, make_bootstrapped_report(make_first_log(10), 1, 3, 0), true},
+      {"other bootstrap", cluster, make_bootstrapped_report(make_first_log(5), 1, 3, 2), false},
+      {"without a lineage", cluster, released, false},
+  };
+  for (const auto& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    const Status status = check_missing_commits(test_case.cluster.log().records(), "b",
+                                                test_case.returning.log(), {"a", "b", "c"}, false);
+    EXPECT_EQ(status.ok(), test_case.may_join);
+    EXPECT_TRUE(status.ok() ||
+                status.message().ends_with("`spotps recover --coordinators a,b,c --lost a,c`"));
+  }
+}
+
 TEST(CheckLogMajorityTest, OneLogRequiresThatBothOthersAreDeclaredLost) {
   const pb::MemberReport log = make_log_report(2, 9);
   pb::MemberReport corrupt = make_empty_report();
