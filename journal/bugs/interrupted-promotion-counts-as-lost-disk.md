@@ -1,13 +1,18 @@
 # A coordinator whose promotion was interrupted counts as a lost disk
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Commit log
 - **Found by:** `simulate --membership`, in one of 8,000 seeds
-- **Test:** `tests/cluster/workers/test_simulation_seeds.py::test_interrupted_promotion_and_a_lost_machine_need_only_one_declaration` (expected to fail)
-- **Known issue:** After an outage that interrupts a coordinator's rejoin, its log can count as corrupt. If another coordinator's machine is lost too, the cluster waits until `spotps recover` declares both lost. This has only been simulated.
+- **Test:** `tests/cluster/workers/test_simulation_seeds.py::test_interrupted_promotion_and_a_lost_machine_need_only_one_declaration`
 
-In seed 7137, one machine is gone for good, and a series of restarts and power losses hits the other two. One of them has a directory that is marked as a voter's, but whose own log does not list it as one.
-The model of etcd refuses such a directory, so the supervisor reports a corrupt log, although no fault has damaged that disk. One intact log is no majority, so the cluster waits and names the command.
+In seed 7137, one machine was gone for good, and another had a directory that was marked as a voter's, but whose own log did not list it as one. etcd refuses such a directory, so the log counted as corrupt,
+and the cluster waited for `spotps recover`.
 
-Nothing is lost without that command. Whether the remaining log has every acknowledged write in this seed, and whether real etcd refuses that directory, was not examined. No fix has been tried.
+etcd does not sync a commit index by itself. A member was killed just after its promotion, and the inspection read the index that covers the promotion from the page cache. It wrote the `voter` file, and deleted the older
+directory. A power loss then dropped that index. The inspection now syncs a directory's files before it marks them.
+
+The simulated disk listed a file as an empty directory, so the first version of the fix synced nothing there. Seed 569 failed with it, and is now in the test. This has only been simulated;
+etcd 3.4.23 and 3.5.16 do refuse a learner's directory.
+
+**Cost:** one sync of each file of a directory whose start was interrupted.

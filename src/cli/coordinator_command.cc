@@ -163,6 +163,7 @@ Result<etcd::MemberOptions> prepare_member(const CoordinatorArguments& arguments
   options.verify_log = std::bind_front(coordinator::verify_stored_log, keys);
   options.is_log_upgraded = std::bind_front(coordinator::has_cluster_id, keys);
   options.commit_legacy_log = commit_legacy_log;
+  options.recover_needs_credentials = !arguments.connection.credentials_directory.empty();
   if (arguments.etcd_restart_delay_ms < 0) options.restart_delay.reset();
   const std::string& authority_directory = arguments.etcd_authority_directory.empty()
                                                ? arguments.connection.credentials_directory

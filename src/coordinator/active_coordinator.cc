@@ -235,7 +235,9 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
     status.set_wait_reason(std::move(reason));
   }
   if (const Status error = log_.check_progress(rpc::kReplyTimeout); !error.ok()) {
-    status.set_wait_reason(error.message());
+    const std::string start_error = context_.options.get_member_start_error();
+    status.set_wait_reason(error.message() +
+                           (start_error.empty() ? "" : "; etcd cannot start: " + start_error));
   }
   return status;
 }

@@ -82,7 +82,7 @@ Result<ClusterBootstrap::Contents> ClusterBootstrap::prepare_contents() {
   ASSIGN_OR_RETURN(const std::string source, select_latest_log(reports, has_all_reports));
   const pb::MemberReport& source_report = reports.at(source);
   if (source_report.has_log()) {
-    const bool uses_credentials = !options_.security.credentials_directory.empty();
+    const bool uses_credentials = options_.recover_needs_credentials;
     for (const auto& [address, report] : reports) {
       if (!report.has_log()) continue;
       RETURN_IF_ERROR(check_missing_commits(source_report.log().records(), address, report.log(),

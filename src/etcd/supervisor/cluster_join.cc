@@ -48,7 +48,7 @@ Status ClusterJoin::compare_logs(EtcdClient& quorum) {
                                                                   records_.bootstrap_nonce()));
   missing_commits_error_ =
       log ? check_missing_commits(records_, options_.address, *log, options_.coordinator_addresses,
-                                  !options_.security.credentials_directory.empty())
+                                  options_.recover_needs_credentials)
           : Status();
   return {};
 }

@@ -242,7 +242,11 @@ def test_job_waits_for_the_commits_on_a_returning_disk(job, restarted_indexes):
     job.mount_disk("coordinator", 1)
     job.group.start(*restarted_indexes)
     job.group.wait_for_recover_command(0, 2)
-    assert "logs have diverged" in job.cluster.run_command("status", check=False).stderr
+
+    def read_status():
+        result = job.cluster.run_command("status", check=False)
+        return result.stdout + result.stderr
+    wait_until(lambda: find_recover_command(read_status()), "status names the command")
     for index in (0, 2):
         job.group.kill(index)
         job.group.erase_disk(index)
