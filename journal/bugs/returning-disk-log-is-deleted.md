@@ -20,6 +20,9 @@ A member now inspects its log before it joins a cluster of another bootstrap. Th
 
 Within one bootstrap, Raft guarantees that the cluster has the log's commits, so an ordinary restart reads nothing.
 
+The first version let the returning coordinator's standby read the stale cluster meanwhile. After the recovery its cache contradicted its own log, and it exited.
+Its store now uses a cluster of another bootstrap only after the comparison.
+
 Rejected: continuing from the returning log without an operator. The cluster may have acknowledged commits, or a cancellation, since, and only an operator can choose between the two histories.
 
 **Cost:** a disk from before a restore of all three directories, or from before two lost disks, stops a running cluster until that coordinator is restarted with an empty directory. The count includes writes

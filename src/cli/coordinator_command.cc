@@ -112,7 +112,7 @@ etcd::EtcdStoreOptions make_own_store_options(const etcd::MemberOptions& member,
       .security = member.security,
       .supervised_member_count = static_cast<int>(addresses.size()),
       .check_identity =
-          std::bind_front(&etcd::MemberIdentity::check_records, &supervisor.get_identity()),
+          std::bind_front(&etcd::MemberIdentity::check_store_records, &supervisor.get_identity()),
       .on_damaged_read = std::bind_front(request_verification, addresses, credentials_directory)};
   for (const std::string& address : addresses) {
     options.endpoints.push_back(etcd::derive_address(address, etcd::MemberPort::kEtcdClient));

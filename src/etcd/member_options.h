@@ -33,7 +33,7 @@ struct MemberOptions {
   std::vector<std::string> coordinator_addresses;
   std::string coordinator_directory;
   std::string data_directory;
-  GrpcSecurity security;  // Of the member, and of its clients.
+  GrpcSecurity security;                   // Of the member, and of its clients.
   bool recover_needs_credentials = false;  // The membership port has TLS.
   // etcd draws each timeout from [election_timeout, 2 * election_timeout).
   std::chrono::milliseconds election_timeout{500};

@@ -1,5 +1,7 @@
 #include "etcd/host/posix_host.h"
 
+#include <algorithm>
+#include <array>
 #include <random>
 
 #include "etcd/etcd_executable.h"
@@ -12,6 +14,8 @@ namespace spotps::etcd {
 namespace {
 
 constexpr uint64_t kPreallocatedBytes = uint64_t{128} << 20;
+constexpr std::array kResourceErrors = {"no space left on device", "disk quota exceeded",
+                                        "cannot allocate memory", "too many open files"};
 
 // Returns kIoError if root's file system lacks the space that etcd preallocates when it starts.
 Status check_free_space(const std::string& root) {
@@ -19,6 +23,13 @@ Status check_free_space(const std::string& root) {
   if (space.free_bytes >= kPreallocatedBytes) return {};
   return make_error(ErrorCode::kIoError, "{} has {} MiB of free space; etcd needs {} MiB", root,
                     space.free_bytes >> 20, kPreallocatedBytes >> 20);
+}
+
+// Returns whether error, the exit of etcd, names a resource that the machine lacks.
+bool is_resource_error(const Status& error) {
+  return std::ranges::any_of(kResourceErrors, [&error](const char* text) {
+    return error.message().find(text) != std::string::npos;
+  });
 }
 
 }  // namespace
@@ -32,7 +43,9 @@ Status PosixHost::sleep_for(base::Duration duration) {
   return etcd::sleep_for(duration, stop_source_.get_token());
 }
 
-Result<StoredLog> PosixHost::read_log(const std::string& directory, bool commits_legacy_log) {
+Result<StoredLog> PosixHost::read_copy(const std::string& directory, bool commits_legacy_log,
+                                       bool& has_etcd_failed) {
+  has_etcd_failed = false;
   StoredLog log{.directory = directory};
   const auto edit_copy = [&](const std::string& path) -> Status {
     if (!commits_legacy_log) return {};
@@ -48,14 +61,26 @@ Result<StoredLog> PosixHost::read_log(const std::string& directory, bool commits
   if (status.ok()) return log;
   // An etcd that fails on a value closes the connection before its exit can be observed.
   if (status.code() == ErrorCode::kUnavailable) RETURN_IF_ERROR(sleep_for(rpc::kPollInterval));
-  if (!copy->get_process().has_failed()) return status;
-  status = copy->get_process().check_running();
-  // The log is the cause only if etcd can start without it.
+  has_etcd_failed = copy->get_process().has_failed();
+  if (!has_etcd_failed) return status;
   RETURN_IF_ERROR(check_free_space(options_.data_directory));
-  copy.reset();
-  ASSIGN_OR_RETURN(copy, TemporaryMember::start_new_member(options_, {}, kMinElectionTimeout));
-  RETURN_IF_ERROR(copy->wait_until_serving(stop_source_.get_token()).status());
-  return Status(ErrorCode::kDataLoss, status.message());
+  return copy->get_process().check_running();
+}
+
+// The log is the cause of a failure only if etcd can start without it, and then fails on it again.
+Result<StoredLog> PosixHost::read_log(const std::string& directory, bool commits_legacy_log) {
+  for (bool is_repeated = false;; is_repeated = true) {
+    bool has_etcd_failed = false;
+    Result<StoredLog> log = read_copy(directory, commits_legacy_log, has_etcd_failed);
+    if (!has_etcd_failed || log.status().code() != ErrorCode::kAborted) return log;
+    const std::string message = log.status().message();
+    if (is_resource_error(log.status())) return Status(ErrorCode::kIoError, message);
+    if (is_repeated || message.find(kLearnerLogError) != std::string::npos)
+      return Status(ErrorCode::kDataLoss, message);
+    ASSIGN_OR_RETURN(const auto empty_member,
+                     TemporaryMember::start_new_member(options_, {}, kMinElectionTimeout));
+    RETURN_IF_ERROR(empty_member->wait_until_serving(stop_source_.get_token()).status());
+  }
 }
 
 Result<EtcdClient> PosixHost::connect_to_member(const std::string& address) {

@@ -33,6 +33,10 @@ class PosixHost final : public MemberHost {
   void stop_member() override { process_.reset(); }
 
  private:
+  // Sets has_etcd_failed if the error is that of the copy's exit.
+  Result<StoredLog> read_copy(const std::string& directory, bool commits_legacy_log,
+                              bool& has_etcd_failed);
+
   const MemberOptions& options_;
   const std::string credentials_directory_;
   std::stop_source stop_source_;

@@ -50,6 +50,7 @@ Status ClusterJoin::compare_logs(EtcdClient& quorum) {
       log ? check_missing_commits(records_, options_.address, *log, options_.coordinator_addresses,
                                   options_.recover_needs_credentials)
           : Status();
+  if (missing_commits_error_.ok()) member_.identity.accept_bootstrap(records_.bootstrap_nonce());
   return {};
 }
 

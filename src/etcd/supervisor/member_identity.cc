@@ -25,6 +25,23 @@ Status MemberIdentity::check_records(const std::string& endpoint,
                           "which keeps that log's commits. ");
 }
 
+void MemberIdentity::accept_bootstrap(uint64_t bootstrap_nonce) {
+  const std::lock_guard lock(mutex_);
+  accepted_bootstrap_nonce_ = bootstrap_nonce;
+}
+
+Status MemberIdentity::check_store_records(const std::string& endpoint,
+                                           const pb::MembershipRecords& records) const {
+  RETURN_IF_ERROR(check_records(endpoint, records));
+  const std::lock_guard lock(mutex_);
+  if (!identity_ || records.bootstrap_nonce() == identity_->bootstrap_nonce() ||
+      records.bootstrap_nonce() == accepted_bootstrap_nonce_) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "the etcd of {} may lack commits of the log in {}",
+                    endpoint, options_.data_directory);
+}
+
 bool MemberIdentity::is_of_other_cluster(const pb::MembershipRecords& records) const {
   const std::lock_guard lock(mutex_);
   return identity_ && identity_->cluster_id() != records.cluster_id();

@@ -28,6 +28,15 @@ def group(start_spotps, tmp_path):
     return coordinators
 
 
+def install_etcd_script(monkeypatch, directory, commands):
+    """Coordinators that start from now on run the shell commands before each etcd."""
+    script_path = directory / "bin" / "etcd"
+    script_path.parent.mkdir()
+    script_path.write_text(f'#!/bin/sh{commands}\nexec {shutil.which("etcd")} "$@"\n')
+    script_path.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{script_path.parent}:{os.environ['PATH']}")
+
+
 def add_filler_keys(group, transaction_count):
     for transaction in range(transaction_count):
         puts = "".join(f"put filler/{transaction:04}/{index:03} x\n"
@@ -86,6 +95,21 @@ def test_older_directory_does_not_stand_in_for_a_damaged_one(group, tmp_path, ha
     group.wait_for_recover_command(0, 1)
 
 
+@pytest.mark.parametrize("error, failure_count", [("", 1), ("no space left on device", 3)])
+def test_transient_failure_of_an_inspection_does_not_make_a_log_corrupt(group, tmp_path, monkeypatch,
+                                                                      error, failure_count):
+    """On a full disk, etcd may not be able to log its error."""
+    group.kill(0, 1, 2)
+    install_etcd_script(monkeypatch, tmp_path, f"""
+case "$*" in *--force-new-cluster*)
+  echo >>"${{2#--data-dir=}}-starts"
+  [ $(wc -l <"${{2#--data-dir=}}-starts") -gt {failure_count} ] || {{ echo {error}; exit 1; }};;
+esac""")
+    group.start(0, 1, 2)
+    group.check_keys()
+    assert any("the latest of 3 logs" in process.read_log() for process in group.processes)
+
+
 def test_learner_that_was_stopped_before_its_promotion_is_not_corrupt(group, start_process):
     member_id = group.wait_for_voters()[2]
     group.kill(2)
@@ -117,20 +141,14 @@ def test_learner_that_was_stopped_before_its_promotion_is_not_corrupt(group, sta
 def test_learner_that_keeps_receiving_its_log_is_not_removed(group, tmp_path, monkeypatch):
     """The first joining etcd starts only after a file in its directory has grown for long."""
     group.kill(0, 1, 2)
-    script_path = tmp_path / "bin" / "etcd"
-    script_path.parent.mkdir()
-    script_path.write_text(f"""#!/bin/sh
+    install_etcd_script(monkeypatch, tmp_path, f"""
 case "$*" in *--initial-cluster=*=existing*)
   if mkdir {tmp_path}/has-started; then
     for step in $(seq {10 * (LEARNER_TIMEOUT_SECONDS + 3)}); do
       echo $step >>"${{2#--data-dir=}}/download"; sleep 0.1
     done
   fi;;
-esac
-exec {shutil.which("etcd")} "$@"
-""")
-    script_path.chmod(0o755)
-    monkeypatch.setenv("PATH", f"{script_path.parent}:{os.environ['PATH']}")
+esac""")
     group.start(0, 1, 2)
     group.check_keys()
     assert list(tmp_path.glob("coordinator-?/etcd/member-*/download"))

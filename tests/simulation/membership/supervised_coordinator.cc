@@ -68,7 +68,7 @@ Status SupervisedCoordinator::write_until_error(const std::string& address) {
   const etcd::EtcdStoreOptions store_options{
       .supervised_member_count = kMachineCount,
       .check_identity =
-          std::bind_front(&etcd::MemberIdentity::check_records, &supervisor_.get_identity())};
+          std::bind_front(&etcd::MemberIdentity::check_store_records, &supervisor_.get_identity())};
   RETURN_IF_ERROR(etcd::check_membership(store_options, connection, address, /*is_initial=*/false));
   connection.set_timeout(4s);
   etcd::DurableClient client(std::move(connection), kMachineCount);
