@@ -96,8 +96,8 @@ def test_older_directory_does_not_stand_in_for_a_damaged_one(group, tmp_path, ha
 
 
 @pytest.mark.parametrize("error, failure_count", [("", 1), ("no space left on device", 3)])
-def test_transient_failure_of_an_inspection_does_not_make_a_log_corrupt(group, tmp_path, monkeypatch,
-                                                                      error, failure_count):
+def test_transient_failure_of_an_inspection_does_not_make_a_log_corrupt(
+        group, tmp_path, monkeypatch, error, failure_count):
     """On a full disk, etcd may not be able to log its error."""
     group.kill(0, 1, 2)
     install_etcd_script(monkeypatch, tmp_path, f"""
