@@ -10,7 +10,8 @@
 namespace spotps {
 namespace {
 
-// Returns the serialized ModelSettings, and each layer's input count, flat weights and biases.
+// Returns the serialized ModelSettings; each layer's input count, flat weights and biases; the
+// intercepts; and the flat default embeddings.
 py::tuple read_dcn_layers(const models::StoredModel& model) {
   const pb::ModelSettings& settings = model.get_metadata().model_settings();
   if (settings.kind() != pb::MODEL_DCN) {
@@ -30,7 +31,10 @@ py::tuple read_dcn_layers(const models::StoredModel& model) {
         make_array(parameters.subspan(layer.weight_offset, layer.output_count * layer.input_count)),
         make_array(parameters.subspan(layer.bias_offset, bias_count))));
   }
-  return py::make_tuple(py::bytes(settings.SerializeAsString()), layers);
+  return py::make_tuple(
+      py::bytes(settings.SerializeAsString()), layers,
+      make_array(parameters.subspan(shape.intercept_offset, shape.get_label_count())),
+      make_array(parameters.subspan(shape.default_embedding_offset, shape.input_width)));
 }
 
 // Returns the field and the value of each feature, as the network takes them.

@@ -148,7 +148,8 @@ class Featurizer:
 
 
 def read_dcn_layers(
-    model: StoredModel) -> tuple[bytes, list[tuple[int, NDArray[Any], NDArray[Any]]]]: ...
+    model: StoredModel
+) -> tuple[bytes, list[tuple[int, NDArray[Any], NDArray[Any]]], NDArray[Any], NDArray[Any]]: ...
 
 
 def map_dcn_features(serialized_settings: bytes,

@@ -1,5 +1,7 @@
 #include "models/value_ranges.h"
 
+#include "data/features/columns.h"
+
 namespace spotps::models {
 
 ValueRanges::ValueRanges(const pb::ValueRanges& ranges) {
@@ -22,6 +24,14 @@ data::ExampleBatch ValueRanges::clamp_batch(data::ExampleBatch batch,
   }
   batch.values = buffer;
   return batch;
+}
+
+absl::flat_hash_set<uint64_t> list_real_column_keys(const pb::InputSchema& schema) {
+  absl::flat_hash_set<uint64_t> keys;
+  for (const data::Column& column : data::make_feature_columns(schema)) {
+    if (column.type == data::ColumnType::kReal) keys.insert(data::make_hashed_key(column.seed));
+  }
+  return keys;
 }
 
 }  // namespace spotps::models

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <limits>
@@ -46,5 +47,7 @@ class ValueRanges {
   ValueRange unlisted_range_;
   ValueRange common_range_;  // The intersection of all ranges, which may be empty.
 };
+
+absl::flat_hash_set<uint64_t> list_real_column_keys(const pb::InputSchema& schema);
 
 }  // namespace spotps::models

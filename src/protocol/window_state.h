@@ -15,6 +15,9 @@ namespace spotps::protocol {
 
 constexpr uint32_t kMaxRowMatrixCount = 8;
 
+// Muon adds a window's pushes to a matrix with this step_scale, so its workers choose the steps.
+constexpr float kAdditiveStepScale = -1;
+
 // A row's values are consecutive row-major matrices. The list ends at the first descriptor whose
 // shape is empty or does not fit. A row without descriptors is one vector with scales of 1 and
 // no bias.

@@ -293,6 +293,10 @@ void WindowOptimizer::take_step(std::byte* row, int64_t previous_window_number,
         std::clamp(1 - static_cast<double>(previous_window_number) / window_count_, 0.0, 1.0);
     for (const MatrixView& matrix : matrices) {
       if (!has_gradient(matrix)) continue;
+      if (matrix.descriptor.step_scale == protocol::kAdditiveStepScale) {
+        take_exact_step(matrix);
+        continue;
+      }
       take_muon_step(matrix, remaining_fraction * learning_rate_ * std::sqrt(step_fraction),
                      remaining_fraction * weight_decay_ * step_fraction, rule_version_);
       std::ranges::fill(matrix.gradients, 0.0F);

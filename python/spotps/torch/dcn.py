@@ -53,14 +53,16 @@ class DcnNetwork(torch.nn.Module):
 
     def __init__(self, model: Model) -> None:
         super().__init__()
-        self._serialized_settings, layers = _native.read_dcn_layers(model._stored_model)
+        self._serialized_settings, layers, intercepts, default_embeddings = (
+            _native.read_dcn_layers(model._stored_model))
         settings = model.metadata["model_settings"]["dcn"]
         self.field_count: int = sum(settings["field_group_sizes"])
         self.model = model
+        self._default_embeddings = default_embeddings.reshape(self.field_count, -1)
+        logit_offsets = [settings["logit_offset"], *settings.get("further_logit_offsets", [])]
         self.layers = DcnLayers([make_linear(*layer) for layer in layers],
                                 settings["cross_layer_count"],
-                                [settings["logit_offset"],
-                                 *settings.get("further_logit_offsets", [])])
+                                (intercepts + logit_offsets).tolist())
 
     def forward(self, examples: Examples) -> torch.Tensor:
         return torch.sigmoid(self.layers(self.embed_examples(examples)))
@@ -72,7 +74,10 @@ class DcnNetwork(torch.nn.Module):
         table = self.model["embeddings"]
         rows = np.repeat(np.arange(len(examples)), np.diff(examples.offsets))
         parameter = next(self.layers.parameters())
-        terms = torch.from_numpy(table.lookup(examples.keys) * values[:, None]).to(parameter)
+        embeddings = table.lookup(examples.keys)
+        embeddings = np.where(embeddings.any(axis=1, keepdims=True), embeddings,
+                              self._default_embeddings[fields])
+        terms = torch.from_numpy(embeddings * values[:, None]).to(parameter)
         sum_indexes = torch.from_numpy(rows * self.field_count + fields).to(parameter.device)
         dimension = table.dimension
         sums = terms.new_zeros(len(examples) * self.field_count, dimension)

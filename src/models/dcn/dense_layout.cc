@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "base/hash.h"
 #include "protocol/window_state.h"
@@ -31,13 +32,22 @@ float compute_step_scale(const Layer& layer, size_t block_length) {
       std::sqrt(squared_gain * block_length / std::max(output_count, column_count)));
 }
 
+// Each cross layer multiplies the state by a function of the input, so their steps compound. Those
+// of a deeper network together are as long as those of the depth for which the rate is meant.
+float compute_cross_step_factor(const Shape& shape) {
+  constexpr float kTunedLayerCount = 3;
+  return std::min(kTunedLayerCount / static_cast<float>(shape.cross_layer_count), 1.0F);
+}
+
 }  // namespace
 
 bool has_valid_layout(const pb::DcnSettings& settings) {
   constexpr size_t kMinBlockSide = 16;
   return settings.dense_row_size() >= kMinDenseRowSize &&
          settings.max_dense_block_side() >= kMinBlockSide &&
-         settings.max_dense_block_side() <= settings.dense_row_size();
+         settings.max_dense_block_side() <= settings.dense_row_size() &&
+         std::cmp_less_equal(settings.first_additive_group_number(),
+                             settings.field_group_sizes_size());
 }
 
 DenseLayout::DenseLayout(const pb::DcnSettings& settings)
@@ -45,6 +55,8 @@ DenseLayout::DenseLayout(const pb::DcnSettings& settings)
   const Shape shape(settings);
   parameter_count_ = shape.parameter_count;
   Range group = {0, 0};  // Of the network's input.
+  uint32_t group_number = 0;
+  size_t additive_offset = shape.intercept_offset;
   for (const uint32_t field_count : settings.field_group_sizes()) {
     group = {group.begin + group.size, field_count * shape.embedding_dimension};
     const bool is_first_group = group.begin == 0;
@@ -52,6 +64,7 @@ DenseLayout::DenseLayout(const pb::DcnSettings& settings)
     for (size_t index = 0; index < shape.layers.size(); ++index) {
       const Layer& layer = shape.layers[index];
       Block block = {layer, {0, layer.output_count}, {0, layer.input_count}, layer.has_bias};
+      if (index < shape.get_first_mlp_index()) block.step_factor = compute_cross_step_factor(shape);
       if (index > shape.get_first_mlp_index()) {
         if (!is_first_group) break;
       } else if (index % 2 == 1) {
@@ -63,6 +76,22 @@ DenseLayout::DenseLayout(const pb::DcnSettings& settings)
       split_block(block, first_row_index);
     }
     if (is_first_group) first_group_row_count_ = rows_.size();
+    const uint32_t first_additive_number = settings.first_additive_group_number();
+    if (++group_number < first_additive_number || first_additive_number == 0) continue;
+    const size_t end_offset = shape.default_embedding_offset + group.begin + group.size;
+    add_additive_rows(std::exchange(additive_offset, end_offset), end_offset);
+  }
+}
+
+void DenseLayout::add_additive_rows(size_t begin_offset, size_t end_offset) {
+  for (size_t offset = begin_offset; offset < end_offset; offset += row_size_) {
+    const size_t size = std::min(row_size_, end_offset - offset);
+    place_block({.layer = {.output_count = 1, .input_count = size, .weight_offset = offset},
+                 .outputs = {0, 1},
+                 .inputs = {0, size},
+                 .has_bias = false,
+                 .is_additive = true},
+                rows_.size());
   }
 }
 
@@ -85,7 +114,7 @@ void DenseLayout::split_block(const Block& block, size_t first_row_index) {
     for (size_t column_part = 0; column_part < column_part_count; ++column_part) {
       Block part = {block.layer, get_part(block.outputs, output_part, output_part_count),
                     get_part({block.inputs.begin, column_count}, column_part, column_part_count),
-                    block.has_bias && column_part + 1 == column_part_count};
+                    block.has_bias && column_part + 1 == column_part_count, block.step_factor};
       part.inputs.size -= size_t{part.has_bias};
       place_block(part, first_row_index);
     }
@@ -159,8 +188,11 @@ std::vector<float> DenseLayout::make_initial_row(size_t row_index, uint64_t seed
     const protocol::RowMatrix descriptor = {
         .row_count = static_cast<float>(block.outputs.size),
         .column_count = static_cast<float>(block.get_column_count()),
-        .step_scale =
-            compute_step_scale(block.layer, std::max(block.outputs.size, block.get_column_count())),
+        .step_scale = block.is_additive
+                          ? protocol::kAdditiveStepScale
+                          : block.step_factor *
+                                compute_step_scale(block.layer, std::max(block.outputs.size,
+                                                                         block.get_column_count())),
         .decay_scale = block.has_bias ? 1.0F : -1.0F};
     std::memcpy(descriptors, &descriptor, sizeof(descriptor));
     descriptors += sizeof(descriptor) / sizeof(float);

@@ -17,7 +17,7 @@ bool has_valid_layout(const pb::DcnSettings& settings);
 //
 // Each layer is cut into blocks, each of which the servers' optimizer treats as a matrix of its
 // own. The weights of a later field group have rows of their own, so adding fields moves no stored
-// weight.
+// weight. The same holds for the additive parameters, whose rows follow those of their group.
 class DenseLayout {
  public:
   // Requires a valid shape, and has_valid_layout.
@@ -50,6 +50,8 @@ class DenseLayout {
     Range outputs;
     Range inputs;
     bool has_bias;  // As one more column.
+    float step_factor = 1;
+    bool is_additive = false;
 
     size_t get_column_count() const { return inputs.size + size_t{has_bias}; }
     size_t get_size() const { return outputs.size * get_column_count(); }
@@ -63,6 +65,8 @@ class DenseLayout {
   // These two use the rows from first_row_index.
   void split_block(const Block& block, size_t first_row_index);
   void place_block(const Block& block, size_t first_row_index);
+
+  void add_additive_rows(size_t begin_offset, size_t end_offset);
 
   // Calls visit(offset in the row, offset in the parameters, count) for each contiguous range.
   template <typename Visitor>

@@ -57,7 +57,8 @@ std::span<const float> Network<Element>::compute_logits(std::span<const float> i
   apply_layer(last_index);
   const size_t label_count = shape_.get_label_count();
   for (size_t label = 0; label < label_count; ++label) {
-    const float offset = load_value(get_biases(last_index)[label]) + shape_.logit_offsets[label];
+    const float offset = load_value(get_biases(last_index)[label]) + shape_.logit_offsets[label] +
+                         load_value(weights_.get_parameters()[shape_.intercept_offset + label]);
     for (size_t row = 0; row < row_count_; ++row) products[row * label_count + label] += offset;
   }
   return {products, row_count_ * label_count};

@@ -164,6 +164,9 @@ Result<pb::DcnSettings> plan_network(const ShapeOptions& options, const pb::Mani
     }
   }
   RETURN_IF_ERROR(validate_shape(settings));
+  if (settings.first_additive_group_number() == 0) {
+    settings.set_first_additive_group_number(settings.field_group_sizes_size());
+  }
   if (initial_settings == nullptr) choose_dense_layout(settings);
   return settings;
 }
@@ -205,7 +208,10 @@ void plan_wire_format(double row_count, pb::TableSpec& table) {
 }
 
 Schedule plan_schedule(double row_count, double mean_feature_count,
-                       std::optional<uint32_t> given_unit_row_count) {
+                       std::optional<uint32_t> given_unit_row_count, double minority_fraction) {
+  // Muon lengthens every direction of a step equally. With fewer rows of the rarer label, most
+  // directions come from the other label alone, and move all predictions towards it.
+  constexpr double kMinWindowMinorityCount = 24;
   constexpr double kMinRoundCount = 500;
   constexpr double kMaxRoundCount = 1000;
   constexpr double kMinRoundRowCount = 128;
@@ -226,6 +232,8 @@ Schedule plan_schedule(double row_count, double mean_feature_count,
       row_count / kEfficientRoundRowCount, kMaxRoundCount * std::sqrt(kLargeRowCount / row_count));
   schedule.round_count = std::clamp(row_count / kMinRoundRowCount, 1.0,
                                     std::clamp(useful_round_count, kMinRoundCount, kMaxRoundCount));
+  schedule.window_count = std::clamp(row_count * minority_fraction / kMinWindowMinorityCount, 1.0,
+                                     schedule.round_count);
   const double round_row_count = std::max(row_count / schedule.round_count, 1.0);
   const double units_per_round =
       std::max({std::floor(std::min(round_row_count / kMinUnitRowCount, kMaxUnitsPerRound)),
@@ -245,17 +253,19 @@ void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) 
   // Longer runs lengthen every round, and leave the ramp to one worker. See journal/deep-fleet.md.
   constexpr double kMaxRunRowCount = 17000;
   const double unit_count = static_cast<double>(spec.clock_count()) * spec.partition_count();
-  spec.set_window_unit_count(
-      static_cast<uint32_t>(std::max(std::round(unit_count / schedule.round_count), 1.0)));
+  const auto divide_units = [&](double part_count) {
+    return static_cast<uint32_t>(std::max(std::round(unit_count / part_count), 1.0));
+  };
+  spec.set_window_unit_count(divide_units(schedule.window_count));
   protocol::limit_units_in_flight(1 / schedule.round_count, spec);
   pb::SchedulingSpec& scheduling = *spec.mutable_scheduling();
-  scheduling.set_max_units_in_flight(spec.window_unit_count());
+  scheduling.set_max_units_in_flight(divide_units(schedule.round_count));
   scheduling.set_min_units_in_flight(scheduling.max_units_in_flight() / kMaxRampRatio);
   scheduling.set_ramp_fraction(kRampFraction);
   // The learning rates decay, so the last updates are small. See journal/deep-night.md.
   scheduling.set_taper_fraction(0);
-  const double max_run_length =
-      std::clamp<double>(kMaxRunRowCount / schedule.unit_row_count, 1, spec.window_unit_count());
+  const double max_run_length = std::clamp<double>(kMaxRunRowCount / schedule.unit_row_count, 1,
+                                                   scheduling.max_units_in_flight());
   scheduling.set_max_run_length(has_runs ? static_cast<uint32_t>(max_run_length) : 0);
   scheduling.set_max_pipeline_depth(1);
 }

@@ -38,17 +38,20 @@ std::vector<pb::TableSpec> plan_tables(const OptimizerOptions& options,
 // Sets the bits of a table's pulls and pushes. row_count includes all epochs.
 void plan_wire_format(double row_count, pb::TableSpec& table);
 
-// A round is one latency from pull to commit. It has one window, which is one step of the dense
-// layers: with several, the same rate is less stable. See journal/deep-update-rule.md.
+// A round is one latency from pull to commit. It has at most one window, which is one step of the
+// dense layers: with several, the same rate is less stable. See journal/deep-update-rule.md.
 struct Schedule {
   double round_count;  // The job's rows over the most rows in flight.
+  double window_count;
   uint32_t unit_row_count;
   uint32_t partition_count;
 };
 
-// row_count is that of all epochs. The result does not depend on the fleet.
+// row_count is that of all epochs. minority_fraction is the share of the rows that have the rarer
+// value of the label. The result does not depend on the fleet.
 Schedule plan_schedule(double row_count, double mean_feature_count,
-                       std::optional<uint32_t> given_unit_row_count);
+                       std::optional<uint32_t> given_unit_row_count,
+                       double minority_fraction = 0.5);
 
 // Sets the windows, runs and in-flight limit of a job whose units are planned.
 void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec);

@@ -47,6 +47,17 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void visit_features(const Shape& shape, Featu
 
 }  // namespace
 
+void replace_absent_embeddings(const Shape& shape, std::span<const float> parameters,
+                               std::span<const uint32_t> fields, std::span<float> embeddings) {
+  const size_t dimension = shape.embedding_dimension;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    const std::span<float> row = embeddings.subspan(index * dimension, dimension);
+    if (!std::ranges::all_of(row, [](float value) { return value == 0; })) continue;
+    std::copy_n(&parameters[shape.default_embedding_offset + fields[index] * dimension], dimension,
+                row.begin());
+  }
+}
+
 void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* embeddings,
                      std::span<float> inputs) {
   std::ranges::fill(inputs, 0.0F);

@@ -27,6 +27,11 @@ struct EmbeddingGradients {
   float* of_all_keys;
 };
 
+// Replaces each row of zeros in embeddings, which is that of an absent key, with the default
+// embedding of its element of fields.
+void replace_absent_embeddings(const Shape& shape, std::span<const float> parameters,
+                               std::span<const uint32_t> fields, std::span<float> embeddings);
+
 // embeddings has a row for each key index. Replaces inputs, with zeros after the rows.
 void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* embeddings,
                      std::span<float> inputs);

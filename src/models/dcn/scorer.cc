@@ -31,6 +31,7 @@ class DcnScorer final : public Scorer {
     const data::ExampleBatch mapped_batch = mapper_.map_batch(batch, workspace->buffers);
     workspace->embeddings.reset(row_ids.size() * shape_.embedding_dimension);
     if (!row_ids.empty()) look_up_rows(row_ids, workspace->embeddings);
+    replace_absent_embeddings(shape_, parameters_, mapped_batch.fields, workspace->embeddings);
     workspace->key_indexes.resize(row_ids.size());
     std::iota(workspace->key_indexes.begin(), workspace->key_indexes.end(), 0);
     const size_t batch_size = weights_->get_batch_size();

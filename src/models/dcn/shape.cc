@@ -9,6 +9,8 @@ namespace spotps::models::dcn {
 namespace {
 
 constexpr size_t kAlignedValueCount = 32;
+// Pushes are quantized in blocks of this many values, and the intercepts' steps have another scale.
+constexpr size_t kInterceptMultiple = 64;
 
 Status check_range(std::string_view name, uint64_t value, uint64_t min_value, uint64_t max_value) {
   if (value >= min_value && value <= max_value) return {};
@@ -43,6 +45,8 @@ Shape::Shape(const pb::DcnSettings& settings)
     add_layer(unit_count, /*has_bias=*/true);
   }
   add_layer(get_label_count(), /*has_bias=*/true);
+  intercept_offset = allocate_values(base::round_up(get_label_count(), kInterceptMultiple));
+  default_embedding_offset = allocate_values(input_width);
 }
 
 uint64_t count_fields(const pb::DcnSettings& settings) {
@@ -63,7 +67,7 @@ Status validate_shape(const pb::DcnSettings& settings) {
   const uint64_t field_count = count_fields(settings);
   RETURN_IF_ERROR(check_range(fmt::format("--embedding-dimension times the {} fields", field_count),
                               field_count * settings.embedding_dimension(), 1, kMaxLayerWidth));
-  const size_t weight_count = Shape(settings).parameter_count;
+  const size_t weight_count = Shape(settings).intercept_offset;
   if (weight_count <= kMaxDenseWeightCount) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the network has {} dense weights for {} fields; expected at most {}; lower "

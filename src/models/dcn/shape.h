@@ -28,7 +28,8 @@ struct Layer {
 //
 //   x[i + 1] = x[0] * layers[2i + 1](layers[2i](x[i])) + x[i]    for i < cross_layer_count
 //
-// The other layers are an MLP with ReLU, whose outputs plus logit_offsets are the labels' logits.
+// The other layers are an MLP with ReLU. Its outputs, plus logit_offsets and the intercepts, are
+// the labels' logits. A key that the model lacks has its field's default embedding.
 struct Shape {
   // Requires valid settings.
   explicit Shape(const pb::DcnSettings& settings);
@@ -41,7 +42,10 @@ struct Shape {
   size_t cross_layer_count;
   std::vector<float> logit_offsets;
   std::vector<Layer> layers;
-  size_t parameter_count = 0;  // Includes the padding that aligns each matrix and bias.
+  // The additive parameters follow the layers. See additive_steps.h.
+  size_t intercept_offset = 0;
+  size_t default_embedding_offset = 0;  // Of input_width values.
+  size_t parameter_count = 0;           // Includes the padding that aligns each matrix and bias.
 };
 
 uint64_t count_fields(const pb::DcnSettings& settings);

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "client/runtime/encoded_access.h"
+#include "models/dcn/additive_steps.h"
 #include "models/dcn/dense_layout.h"
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/precision.h"
@@ -47,6 +48,7 @@ class Trainer final : public UnitTrainer {
         layout_(workload.model().dcn()),
         gradient_(precision.make_run_gradient(shape_)),
         preconditioner_(shape_),
+        additive_steps_(shape_, spec, workload.layout().shuffle_block_size() > 0),
         dense_keys_(layout_.get_row_count()),
         dense_rows_(layout_.get_value_count()),
         parameters_(shape_.parameter_count),
@@ -68,6 +70,8 @@ class Trainer final : public UnitTrainer {
     extrapolator_.extrapolate(
         run.first_unit_index,
         protocol::get_in_flight_limit(scheduling_, run.first_unit_index, unit_count_), parameters_);
+    // Scorers do the same with the keys that are not admitted.
+    if (has_admission_) replace_absent_embeddings(shape_, parameters_, run.key_fields, embeddings);
 
     const std::span<float> embedding_gradients = resize_values(embedding_gradients_, value_count);
     double loss_sum = 0;
@@ -82,6 +86,8 @@ class Trainer final : public UnitTrainer {
     if (!std::isfinite(loss_sum))
       return make_divergence_error(fmt::format("the loss is {}", loss_sum));
 
+    additive_steps_.set_intercept_steps(run, gradient_->get_logits(), parameter_gradients_);
+    additive_steps_.set_default_embedding_steps(run, embeddings, parameters_, parameter_gradients_);
     for (size_t index = 0; index < dense_keys_.size(); ++index) {
       layout_.pack_row(index, parameter_gradients_, get_dense_row(index));
     }
@@ -151,6 +157,7 @@ class Trainer final : public UnitTrainer {
   const DenseLayout layout_;
   const std::unique_ptr<RunGradient> gradient_;
   Preconditioner preconditioner_;
+  AdditiveSteps additive_steps_;
   WeightExtrapolator extrapolator_;
   base::BackgroundThreads threads_;
   std::vector<uint64_t> dense_keys_;

@@ -1,6 +1,7 @@
 #include "models/dcn/value_scales.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <cmath>
@@ -8,6 +9,7 @@
 #include "models/dcn/feature_mapper.h"
 #include "models/dcn/shape.h"
 #include "models/input_sample.h"
+#include "models/value_ranges.h"
 
 namespace spotps::models::dcn {
 namespace {
@@ -18,7 +20,24 @@ constexpr double kSampledFeatureCount = 1 << 21;
 constexpr size_t kMinIndexValueCount = 16;
 // Smaller differences from the default scale often carry information, as in TF-IDF.
 constexpr float kMinScaleRatio = 3;
-constexpr size_t kMaxScaledKeyCount = 4096;  // Bounds the size of the job's specification.
+// A key without a stored scale may have been trained with the default one, so noise must not
+// change it.
+constexpr float kMinLateScaleRatio = 10;
+// Bounds the size of the job's specification. A real column gets a scale beyond it too.
+constexpr size_t kMaxScaledKeyCount = 4096;
+
+// Returns the keys whose scale an earlier job has measured: those that have one, and those with a
+// range that the default scale fits. Release 0.5.0 gave a late column only a range.
+absl::flat_hash_set<uint64_t> list_measured_keys(const pb::ModelSettings& settings) {
+  constexpr float kMaxMagnitudeRatio = 1000;
+  const pb::DcnSettings& network = settings.dcn();
+  absl::flat_hash_set<uint64_t> keys(network.scaled_keys().begin(), network.scaled_keys().end());
+  for (const pb::ValueRange& range : settings.value_ranges().listed()) {
+    const auto [low, high] = std::minmax({range.magnitude(), network.default_value_scale()});
+    if (high < kMaxMagnitudeRatio * low) keys.insert(range.key());
+  }
+  return keys;
+}
 
 float find_median(std::vector<float>& values) {
   const auto median = values.begin() + std::ssize(values) / 2;
@@ -28,10 +47,13 @@ float find_median(std::vector<float>& values) {
 
 }  // namespace
 
-Status add_value_scales(const pb::Manifest& manifest, uint32_t first_field,
+Status add_value_scales(const pb::Manifest& manifest, const pb::ModelSettings& initial_settings,
                         std::span<const uint64_t> reset_keys, pb::DcnSettings& settings) {
+  const uint64_t first_field = count_fields(initial_settings.dcn());
   if (first_field == 0) settings.set_default_value_scale(1);
-  if (first_field == count_fields(settings) && reset_keys.empty()) return {};
+  const absl::flat_hash_set<uint64_t> column_keys = list_real_column_keys(manifest.schema());
+  const bool has_indexes = manifest.schema().format() == pb::FORMAT_LIBSVM;
+  if (first_field == count_fields(settings) && column_keys.empty() && !has_indexes) return {};
   const auto is_reset = [&](uint64_t key) { return std::ranges::binary_search(reset_keys, key); };
   for (int index = settings.scaled_keys_size(); index-- > 0;) {
     if (!is_reset(settings.scaled_keys(index))) continue;
@@ -39,13 +61,19 @@ Status add_value_scales(const pb::Manifest& manifest, uint32_t first_field,
     settings.mutable_value_scales()->ExtractSubrange(index, 1, nullptr);
   }
   const FeatureMapper mapper(settings);
+  const absl::flat_hash_set<uint64_t> measured_keys = list_measured_keys(initial_settings);
   absl::flat_hash_map<uint64_t, std::vector<float>> magnitudes;
+  absl::flat_hash_set<uint64_t> late_keys;  // Of trained fields, and without a known scale.
   const auto add_batch = [&](const data::ExampleBatch& batch) {
     for (size_t offset = 0; offset < batch.values.size(); ++offset) {
       const uint32_t field = mapper.find_field(batch, offset);
-      const bool is_new = field >= first_field || is_reset(batch.keys[offset]);
-      if (!is_new || mapper.is_mean_field(field) || batch.values[offset] == 0) continue;
-      magnitudes[batch.keys[offset]].push_back(std::abs(batch.values[offset]));
+      const uint64_t key = batch.keys[offset];
+      if (mapper.is_mean_field(field) || batch.values[offset] == 0) continue;
+      if (field < first_field && !is_reset(key)) {
+        if (batch.values[offset] == 1 || measured_keys.contains(key)) continue;
+        late_keys.insert(key);
+      }
+      magnitudes[key].push_back(std::abs(batch.values[offset]));
     }
   };
   const double row_count = kSampledFeatureCount / (manifest.mean_feature_count() + 1);
@@ -53,8 +81,7 @@ Status add_value_scales(const pb::Manifest& manifest, uint32_t first_field,
                               add_batch, {.includes_fields = true}));
 
   // In other formats, each key with values is a column.
-  const size_t min_count =
-      manifest.schema().format() == pb::FORMAT_LIBSVM ? kMinIndexValueCount : 1;
+  const size_t min_count = has_indexes ? kMinIndexValueCount : 1;
   std::vector<float> rare_magnitudes;
   std::vector<std::tuple<size_t, uint64_t, float>> frequent_keys;  // Count, key and scale.
   for (auto& [key, values] : magnitudes) {
@@ -70,8 +97,11 @@ Status add_value_scales(const pb::Manifest& manifest, uint32_t first_field,
   std::ranges::sort(frequent_keys, std::greater());
   for (const auto& [count, key, scale] : frequent_keys) {
     const auto [low_scale, high_scale] = std::minmax({scale, settings.default_value_scale()});
-    if (high_scale < kMinScaleRatio * low_scale) continue;
-    if (std::cmp_greater_equal(settings.scaled_keys_size(), kMaxScaledKeyCount)) break;
+    if (high_scale < (late_keys.contains(key) ? kMinLateScaleRatio : kMinScaleRatio) * low_scale)
+      continue;
+    if (std::cmp_greater_equal(settings.scaled_keys_size(), kMaxScaledKeyCount) &&
+        !column_keys.contains(key))
+      continue;
     settings.add_scaled_keys(key);
     settings.add_value_scales(scale);
   }

@@ -8,9 +8,10 @@
 namespace spotps::models::dcn {
 
 // Sets the divisors of feature values to their median magnitudes in a sample, so that a column's
-// unit of measurement does not matter. The fields below first_field are trained, and keep theirs,
-// except for the ascending reset_keys. Requires the fields of settings.
-Status add_value_scales(const pb::Manifest& manifest, uint32_t first_field,
+// unit of measurement does not matter. A key keeps the divisor of the first job that had its
+// values, unless it is one of the ascending reset_keys. initial_settings are empty in a cold start.
+// Requires the fields of settings.
+Status add_value_scales(const pb::Manifest& manifest, const pb::ModelSettings& initial_settings,
                         std::span<const uint64_t> reset_keys, pb::DcnSettings& settings);
 
 }  // namespace spotps::models::dcn

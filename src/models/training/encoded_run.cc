@@ -45,8 +45,10 @@ size_t EncodedRun::get_byte_count() const {
 }
 
 UnitMetrics EncodedRun::make_metrics(double loss_sum) const {
-  return {.example_count = get_row_count(),
-          .loss_sum = loss_sum,
+  const double input_fraction =
+      static_cast<double>(input_row_count) / std::max<size_t>(get_row_count(), 1);
+  return {.example_count = input_row_count,
+          .loss_sum = input_fraction * loss_sum,
           .label_sum = label_sum,
           .bad_row_count = bad_row_count,
           .zero_weight_example_count = zero_weight_row_count,
@@ -59,14 +61,25 @@ RunCollector::RunCollector(const pb::JobSpec& spec, const pb::Workload& workload
       is_predictive_(get_model(workload.model().kind()).is_predictive()),
       read_formats_{make_read_format(spec.tables(kModelTable), protocol::Operation::kReadState),
                     make_read_format(spec.tables(kModelTable), protocol::Operation::kReadValues)},
+      splitter_(training_.max_copy_weight()),
       indexer_(spec.shard_count(), can_step_singletons(spec.tables(kModelTable), training_)) {}
 
 void RunCollector::start_examples(EncodedRun& run, size_t expected_feature_count) {
   run.clear_rows();
+  run.input_row_count = run.zero_weight_row_count = 0;
+  run.label_sum = run.zero_weight_label_sum = 0;
   indexer_.start_run(run, expected_feature_count);
 }
 
-void RunCollector::append_batch(const data::ExampleBatch& batch, EncodedRun& run) {
+void RunCollector::append_batch(const data::ExampleBatch& input_batch, EncodedRun& run) {
+  run.input_row_count += input_batch.get_row_count();
+  run.label_sum += std::reduce(input_batch.labels.begin(), input_batch.labels.end(), 0.0);
+  for (size_t row = 0; row < input_batch.weights.size(); ++row) {
+    if (input_batch.weights[row] != 0) continue;
+    ++run.zero_weight_row_count;
+    run.zero_weight_label_sum += input_batch.labels[row];
+  }
+  const data::ExampleBatch batch = splitter_.split_rows(input_batch);
   const size_t first_offset = run.get_feature_count();
   run.append_rows(batch);
   // Values of 1 are clamped and normalized too, even in a run that has no others.
@@ -89,14 +102,6 @@ Status RunCollector::finish_examples(EncodedRun& run) {
   if (has_intercept) indexer_.pin_key(kInterceptKey);
   indexer_.finish_run(run);
   run.key_slices = client::KeySlices(kModelTable, indexer_.get_lists(), read_formats_);
-  run.label_sum = std::reduce(run.labels.begin(), run.labels.end(), 0.0);
-  run.zero_weight_row_count = 0;
-  run.zero_weight_label_sum = 0;
-  for (size_t row = 0; row < run.weights.size(); ++row) {
-    if (run.weights[row] != 0) continue;
-    ++run.zero_weight_row_count;
-    run.zero_weight_label_sum += run.labels[row];
-  }
   run.counts_towards_admission = training_.admission_unit_count() == 0 ||
                                  run.first_unit_index < training_.admission_unit_count();
   if (!has_intercept) return {};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/key_slices.h"
+#include "models/training/row_splitter.h"
 #include "models/training/run_indexer.h"
 #include "models/training/unit_examples.h"
 #include "models/value_ranges.h"
@@ -17,7 +18,9 @@ namespace spotps::models {
 struct EncodedRun : IndexedRun {
   client::KeySlices key_slices;
   std::vector<float> key_scales;  // As normalize_examples returns them.
-  double label_sum = 0;           // Before normalization.
+  // These four are of the input's rows, before they are split and normalized.
+  uint64_t input_row_count = 0;
+  double label_sum = 0;
   uint64_t zero_weight_row_count = 0;
   double zero_weight_label_sum = 0;
   bool counts_towards_admission = true;
@@ -45,6 +48,7 @@ class RunCollector {
   ValueRanges value_ranges_;
   bool is_predictive_;
   std::array<client::BlockFormat, 2> read_formats_;
+  RowSplitter splitter_;
   RunIndexer indexer_;
 };
 

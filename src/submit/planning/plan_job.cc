@@ -83,7 +83,8 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
                       options.order.value_or(RowOrder::kTime), workload, spec);
   }
   if (model.has_network()) return plan_network_job(options, scratch_directory, workload, spec);
-  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec));
+  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec, nullptr,
+                                      /*may_split_rows=*/true));
   // Shards set the order of a push's keys, and so its rounding. A sequential job must give the same
   // model on any fleet, and needs more shards only to hold a large --init-model.
   if (spec.partition_count() == 1 && !options.shard_count) {

@@ -13,6 +13,7 @@
 #include "models/training/normalization.h"
 #include "protocol/table_spec.h"
 #include "submit/job_errors.h"
+#include "submit/planning/column_grouping.h"
 #include "submit/planning/plan_predictive_job.h"
 #include "submit/planning/plan_units.h"
 
@@ -20,12 +21,12 @@ namespace spotps::submit {
 namespace {
 
 // Returns settings without fields for a cold start.
-Result<pb::DcnSettings> read_initial_network(const JobOptions& options) {
-  if (!options.initial_model) return pb::DcnSettings();
+Result<pb::ModelSettings> read_initial_settings(const JobOptions& options) {
+  if (!options.initial_model) return pb::ModelSettings();
   ASSIGN_OR_RETURN(const pb::ModelMetadata metadata,
                    models::read_model_metadata(options.initial_model->location));
   RETURN_IF_ERROR(name_option("--init-model", models::check_predictive(metadata)));
-  return metadata.model_settings().dcn();
+  return metadata.model_settings();
 }
 
 // The dense layers overfit a few rows that have most of the weight. Limiting those weights would
@@ -46,66 +47,89 @@ Status check_effective_row_count(uint64_t row_count, double variance_ratio) {
 // A sample is too small to train a network on. So the job takes the scales, the limits and the
 // order of logistic regression on the same input, whose plan also checks --validation.
 Result<pb::Workload> plan_linear_job(JobOptions options, const std::string& scratch_directory,
-                                     pb::Workload workload, pb::JobSpec& spec) {
+                                     pb::Workload workload, pb::JobSpec& spec,
+                                     SampleSummary& summary) {
   options.learning_rate = options.damping = std::nullopt;
   options.admission_count = std::nullopt;
   // Further epochs would only make its search longer.
   if (options.epoch_count > 2U) options.epoch_count = 2;
   workload.mutable_model()->set_kind(pb::MODEL_LR);
-  float variance_ratio = 0;
-  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec, &variance_ratio));
+  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec, &summary));
   if (!options.accepts_uneven_weights) {
-    RETURN_IF_ERROR(
-        check_effective_row_count(workload.manifest().estimated_row_count(), variance_ratio));
+    RETURN_IF_ERROR(check_effective_row_count(workload.manifest().estimated_row_count(),
+                                              summary.weight_variance_ratio));
   }
   return workload;
 }
 
-// Sets each label's logit offset to the log-odds of the sampled rows that have it. Half a row of
-// each value keeps that finite.
-Status measure_logit_offsets(const pb::Workload& workload, pb::DcnSettings& network) {
+// Over the sampled rows that have the label and a weight.
+struct LabelSums {
+  double row_count = 0;
+  double positive_count = 0;
+  double weight_sum = 0;
+  double label_sum = 0;
+};
+
+struct LabelSample {
+  double row_count = 0;
+  std::vector<LabelSums> labels;
+};
+
+Result<LabelSample> sample_labels(const pb::Workload& workload, size_t label_count) {
   constexpr size_t kProbeCount = 256;
   constexpr size_t kRowsPerProbe = 512;
-  struct LabelSums {
-    double row_count = 0;
-    double weight_sum = 0;
-    double label_sum = 0;
-  };
-  std::vector<LabelSums> sums(1 + network.further_logit_offsets_size());
+  LabelSample sample = {.labels = std::vector<LabelSums>(label_count)};
   const auto add_batch = [&](const data::ExampleBatch& batch) {
+    sample.row_count += static_cast<double>(batch.get_row_count());
     for (size_t row = 0; row < batch.get_row_count(); ++row) {
       const double weight = models::limit_row_weight(workload.training().weight_limits(),
                                                      batch.labels[row], batch.get_weight(row));
-      for (size_t index = 0; index < sums.size(); ++index) {
+      for (size_t index = 0; index < label_count; ++index) {
         const float label = batch.get_labels(row)[index];
         if (std::isnan(label) || weight == 0) continue;
-        ++sums[index].row_count;
-        sums[index].weight_sum += weight;
-        sums[index].label_sum += weight * label;
+        LabelSums& sums = sample.labels[index];
+        ++sums.row_count;
+        sums.positive_count += label;
+        sums.weight_sum += weight;
+        sums.label_sum += weight * label;
       }
     }
   };
   RETURN_IF_ERROR(models::read_probes(workload.manifest(), kProbeCount, kRowsPerProbe, add_batch));
-  for (size_t index = 0; index < sums.size(); ++index) {
-    const auto [row_count, weight_sum, label_sum] = sums[index];
-    const double prior = row_count == 0 ? 1 : weight_sum / row_count / 2;
-    const auto offset =
-        static_cast<float>(std::log((label_sum + prior) / (weight_sum - label_sum + prior)));
+  return sample;
+}
+
+// Sets each label's logit offset to its log-odds. Half a row of each value keeps that finite.
+void set_logit_offsets(const LabelSample& sample, pb::DcnSettings& network) {
+  for (size_t index = 0; index < sample.labels.size(); ++index) {
+    const LabelSums& sums = sample.labels[index];
+    const double prior = sums.row_count == 0 ? 1 : sums.weight_sum / sums.row_count / 2;
+    const auto offset = static_cast<float>(
+        std::log((sums.label_sum + prior) / (sums.weight_sum - sums.label_sum + prior)));
     index == 0 ? network.set_logit_offset(offset)
                : network.set_further_logit_offsets(static_cast<int>(index) - 1, offset);
   }
-  return {};
 }
 
-Status plan_rounds(JobOptions options, RowOrder order, pb::Workload& workload, pb::JobSpec& spec) {
+// The most balanced label dominates the gradients of the shared layers.
+double find_max_minority_fraction(const LabelSample& sample) {
+  double count = 0;
+  for (const LabelSums& sums : sample.labels) {
+    count = std::max(count, std::min(sums.positive_count, sums.row_count - sums.positive_count));
+  }
+  return count / std::max(sample.row_count, 1.0);
+}
+
+Status plan_rounds(JobOptions options, RowOrder order, double minority_fraction,
+                   pb::Workload& workload, pb::JobSpec& spec) {
   const pb::Manifest& manifest = workload.manifest();
   const uint32_t epoch_count = options.epoch_count.value_or(1);
   const bool has_runs = !options.unit_size && options.policy == pb::POLICY_REASSIGN;
   const double row_count = static_cast<double>(manifest.estimated_row_count()) * epoch_count;
   for (pb::TableSpec& table : *spec.mutable_tables())
     models::dcn::plan_wire_format(row_count, table);
-  const models::dcn::Schedule schedule =
-      models::dcn::plan_schedule(row_count, manifest.mean_feature_count(), options.unit_size);
+  const models::dcn::Schedule schedule = models::dcn::plan_schedule(
+      row_count, manifest.mean_feature_count(), options.unit_size, minority_fraction);
   options.unit_size = schedule.unit_row_count;
   options.partition_count = options.partition_count.value_or(schedule.partition_count);
   RETURN_IF_ERROR(plan_units(options, epoch_count, order, workload, spec));
@@ -118,27 +142,33 @@ Status plan_rounds(JobOptions options, RowOrder order, pb::Workload& workload, p
 Status plan_network_job(const JobOptions& options, const std::string& scratch_directory,
                         pb::Workload& workload, pb::JobSpec& spec) {
   RETURN_IF_ERROR(models::dcn::load_onednn());  // The gate scores the model in this process.
-  ASSIGN_OR_RETURN(const pb::DcnSettings initial_network, read_initial_network(options));
-  ASSIGN_OR_RETURN(pb::DcnSettings network,
-                   models::dcn::plan_network(options.shape, workload.manifest(),
-                                             options.initial_model ? &initial_network : nullptr));
+  ASSIGN_OR_RETURN(const pb::ModelSettings initial_settings, read_initial_settings(options));
+  ASSIGN_OR_RETURN(
+      pb::DcnSettings network,
+      models::dcn::plan_network(options.shape, workload.manifest(),
+                                options.initial_model ? &initial_settings.dcn() : nullptr));
   // The scales read a sample of their own, and need the linear plan only for its reset keys.
   const auto add_value_scales = [&] {
     return models::dcn::add_value_scales(
-        workload.manifest(), models::dcn::count_fields(initial_network),
+        workload.manifest(), initial_settings,
         {spec.init_reset_keys().data(), static_cast<size_t>(spec.init_reset_keys_size())}, network);
   };
   std::future<Status> value_scales = std::async(
       options.initial_model ? std::launch::deferred : std::launch::async, add_value_scales);
   pb::JobSpec linear_spec = spec;
+  SampleSummary summary;
   ASSIGN_OR_RETURN(const pb::Workload linear_job,
-                   plan_linear_job(options, scratch_directory, workload, linear_spec));
+                   plan_linear_job(options, scratch_directory, workload, linear_spec, summary));
   if (options.initial_model) *spec.mutable_init_reset_keys() = linear_spec.init_reset_keys();
   RETURN_IF_ERROR(value_scales.get());
   *workload.mutable_training() = linear_job.training();
   *workload.mutable_model()->mutable_value_ranges() = linear_job.model().value_ranges();
-  if (!options.initial_model && !network.further_logit_offsets().empty()) {
-    RETURN_IF_ERROR(measure_logit_offsets(workload, network));
+  if (!network.further_logit_offsets().empty()) {
+    ASSIGN_OR_RETURN(const LabelSample sample,
+                     sample_labels(workload, 1 + network.further_logit_offsets_size()));
+    if (!options.initial_model) set_logit_offsets(sample, network);
+    summary.minority_fraction =
+        std::max(summary.minority_fraction, find_max_minority_fraction(sample));
   } else if (!options.initial_model) {
     network.set_logit_offset(
         static_cast<float>(models::get_model(workload.model().kind())
@@ -151,9 +181,14 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
     RETURN_IF_ERROR(protocol::validate_table_spec(table));
     *spec.add_tables() = std::move(table);
   }
+  bool is_shuffled = linear_job.layout().shuffle_block_size() > 0;
+  if (!is_shuffled && !options.order) {
+    ASSIGN_OR_RETURN(is_shuffled,
+                     is_grouped_by_column(workload.manifest(), summary.validation, network));
+  }
   *workload.mutable_model()->mutable_dcn() = std::move(network);
-  const bool is_shuffled = linear_job.layout().shuffle_block_size() > 0;
-  return plan_rounds(options, is_shuffled ? RowOrder::kShuffle : RowOrder::kTime, workload, spec);
+  return plan_rounds(options, is_shuffled ? RowOrder::kShuffle : RowOrder::kTime,
+                     summary.minority_fraction, workload, spec);
 }
 
 }  // namespace spotps::submit

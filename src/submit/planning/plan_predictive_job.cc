@@ -12,6 +12,7 @@
 #include "models/store/model_input.h"
 #include "models/training/normalization.h"
 #include "submit/job_errors.h"
+#include "submit/planning/aggregated_rows.h"
 #include "submit/planning/feature_coupling.h"
 #include "submit/planning/initial_rows.h"
 #include "submit/planning/plan_delay.h"
@@ -75,10 +76,12 @@ Result<pb::Manifest> open_validation_input(const JobOptions& options, const pb::
 void plan_value_ranges(const JobOptions& options, const SampledRows& sample, pb::Workload& workload,
                        pb::JobSpec& spec) {
   pb::ValueRanges& ranges = *workload.mutable_model()->mutable_value_ranges();
-  ranges = measure_value_ranges(sample);
-  remove_mean_ranges(workload.manifest().schema(), ranges);
+  ranges = measure_value_ranges(sample, workload.manifest().schema());
   std::vector<uint64_t> keys;
-  if (options.initial_model) keys = merge_value_ranges(options.initial_model->value_ranges, ranges);
+  if (options.initial_model) {
+    keys = merge_value_ranges(options.initial_model->value_ranges, ranges,
+                              workload.manifest().schema());
+  }
   if (ranges.unlisted_limit() == 0 || data::samples_only_file_starts(workload.manifest())) {
     remove_ordinary_ranges(ranges);
   }
@@ -159,8 +162,8 @@ void plan_accumulator_scale(const InitialModel& model, const pb::Workload& workl
 }  // namespace
 
 Status plan_predictive_job(const JobOptions& options, const std::string& scratch_directory,
-                           pb::Workload& workload, pb::JobSpec& spec,
-                           float* weight_variance_ratio) {
+                           pb::Workload& workload, pb::JobSpec& spec, SampleSummary* summary,
+                           bool may_split_rows) {
   SampleOptions sample_options = {
       .feature_count = choose_sample_feature_count(workload),
       .has_intercept = true,
@@ -179,11 +182,17 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   }
   ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
   plan_value_ranges(options, sample, workload, spec);
-  const pb::WeightLimits weight_limits = limit_input_weights(options, workload, sample);
+  const float max_copy_weight =
+      may_split_rows ? split_aggregated_rows(options, workload, sample) : 0;
+  // A count is no outlier.
+  const pb::WeightLimits weight_limits =
+      max_copy_weight > 0 ? pb::WeightLimits() : limit_input_weights(options, workload, sample);
   *workload.mutable_training() = measure_scales(sample, workload.manifest().label_type());
   *workload.mutable_training()->mutable_weight_limits() = weight_limits;
-  if (weight_variance_ratio != nullptr) {
-    *weight_variance_ratio = measure_weight_variance_ratio(sample, weight_limits);
+  workload.mutable_training()->set_max_copy_weight(max_copy_weight);
+  if (summary != nullptr) {
+    *summary = {measure_weight_variance_ratio(sample, weight_limits),
+                measure_minority_fraction(sample), sample_options.validation};
   }
   std::vector<float> weights = limit_weight_shares(sample);
   if (options.optimizer == "sgd") {
@@ -207,6 +216,7 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   JobOptions search_options = options;
   // The search trains only the first label, so it would miss what time order does to the others.
   if (!options.order && sample.has_grouped_further_label) search_options.order = RowOrder::kShuffle;
+  if (max_copy_weight > 0) search_options.order = RowOrder::kShuffle;
   if (options.initial_model && workload.manifest().label_type() == pb::LABEL_REAL) {
     add_initial_rows(*options.initial_model, workload, key_scales, spec, sample);
     if (const float scale = shrink_initial_rows(workload.model().factor_count(), sample);

@@ -1,15 +1,24 @@
 #pragma once
 
+#include <optional>
+
 #include "models/workload.pb.h"
 #include "submit/planning/plan_job.h"
 
 namespace spotps::submit {
 
+// What the plan of a network needs of the sample.
+struct SampleSummary {
+  float weight_variance_ratio = 0;         // The result of measure_weight_variance_ratio.
+  double minority_fraction = 0;            // The result of measure_minority_fraction.
+  std::optional<pb::Manifest> validation;  // Unless it has training rows.
+};
+
 // Samples the input, searches the hyperparameters, and plans the table and the units of lr, fm or
-// mf. Requires workload's model and manifest. Sets weight_variance_ratio, if given, to the result
-// of measure_weight_variance_ratio.
+// mf. Requires workload's model and manifest. Sets summary, if given. may_split_rows requires that
+// the job keeps the planned units.
 Status plan_predictive_job(const JobOptions& options, const std::string& scratch_directory,
                            pb::Workload& workload, pb::JobSpec& spec,
-                           float* weight_variance_ratio = nullptr);
+                           SampleSummary* summary = nullptr, bool may_split_rows = false);
 
 }  // namespace spotps::submit

@@ -42,13 +42,6 @@ double get_max_row_count(const pb::Workload& workload) {
       kMaxPlannedRowCount);
 }
 
-double get_max_unit_row_count(const pb::Workload& workload) {
-  const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
-  const double dimension = 1 + workload.model().factor_count();
-  return std::min(kMaxUnitRowCount,
-                  std::min(kMaxUnitFeatureCount, kMaxUnitValueCount / dimension) / feature_count);
-}
-
 Status check_unit_size(const JobOptions& options, const pb::Workload& workload) {
   const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
   const auto max_unit_size =
@@ -104,6 +97,13 @@ Result<uint32_t> choose_unit_divisor(const pb::Workload& workload, const pb::Job
 }
 
 }  // namespace
+
+double get_max_unit_row_count(const pb::Workload& workload) {
+  const double feature_count = std::max(workload.manifest().mean_feature_count(), 1.0);
+  const double dimension = 1 + workload.model().factor_count();
+  return std::min(kMaxUnitRowCount,
+                  std::min(kMaxUnitFeatureCount, kMaxUnitValueCount / dimension) / feature_count);
+}
 
 double get_min_pass_row_count(const JobOptions& options, const pb::Workload& workload) {
   return options.unit_size ? *options.unit_size
@@ -187,6 +187,10 @@ Status plan_units(const JobOptions& options, uint32_t epoch_count, RowOrder orde
   const uint64_t clock_length =
       data::estimate_position_count(manifest, unit_row_count * spec.partition_count());
   spec.set_clock_count(static_cast<int64_t>((work_length + clock_length - 1) / clock_length));
+  if (workload.training().max_copy_weight() > 0) {
+    spec.set_partition_count(1);
+    spec.set_clock_count(epoch_count);
+  }
   // Only the first epoch counts towards admission. It ends with a clock, as no run spans two.
   if (model.is_predictive() && options.admission_count > 1U && epoch_count > 1) {
     workload.mutable_training()->set_admission_unit_count(

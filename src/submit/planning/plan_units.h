@@ -18,4 +18,7 @@ void log_divided_units(double row_count, double planned_row_count);
 // Lets an integer job without input merge its units into runs.
 void plan_formula_runs(uint32_t keys_per_unit, pb::JobSpec& spec);
 
+// Returns the most rows that one unit may have.
+double get_max_unit_row_count(const pb::Workload& workload);
+
 }  // namespace spotps::submit

@@ -5,19 +5,23 @@
 #include <algorithm>
 #include <cmath>
 
-#include "data/features/columns.h"
 #include "models/value_ranges.h"
 
 namespace spotps::submit {
 namespace {
 
-constexpr size_t kMaxListedKeyCount = 4096;  // Bounds the size of the JobSpec.
+constexpr size_t kMaxListedKeyCount = 4096;  // Bounds the JobSpec, with the number of columns.
 constexpr uint32_t kMinValueCount = 32;      // Fewer nonzero values say little about a range.
 constexpr float kMaxGrowth = 4;              // From one warm start to the next.
 // A feature with a lower limit is tiny: only its listed magnitude can scale it up.
 constexpr float kMinOrdinaryLimit = 1e-3;
 
 float get_limit(float min_value, float max_value) { return std::max(-min_value, max_value); }
+
+void set_limit(float limit, pb::ValueRange& range) {
+  range.set_min_value(-limit);
+  range.set_max_value(limit);
+}
 
 // Returns the range of values, within 16 times the absolute value that only 1 in 1,000 nonzero
 // ones, and at least one, exceed.
@@ -56,24 +60,35 @@ void visit_values(const SampledRows& sample, Visitor visit) {
 
 }  // namespace
 
-pb::ValueRanges measure_value_ranges(const SampledRows& sample) {
+pb::ValueRanges measure_value_ranges(const SampledRows& sample, const pb::InputSchema& schema) {
   const models::UnitExamples& examples = sample.examples;
   pb::ValueRanges ranges;
   ranges.set_unlisted_limit(1);
   if (examples.values.empty()) return ranges;
   std::vector<uint32_t> counts(examples.keys.size());
   std::vector<uint8_t> is_real(examples.keys.size());
+  const absl::flat_hash_set<uint64_t> column_keys = models::list_real_column_keys(schema);
+  std::vector<uint8_t> is_column(examples.keys.size());
+  for (uint32_t index = 0; index < counts.size(); ++index) {
+    is_column[index] = column_keys.contains(examples.keys[index]);
+  }
+  // An element of a list with mean pooling may have any value up to 1, whatever the sample shows.
+  const bool has_means = std::ranges::any_of(schema.list_rules(), &pb::ListRule::is_mean);
   visit_values(sample, [&](uint32_t index, float value) {
     counts[index] += value != 0;
-    is_real[index] |= value != 1;
+    is_real[index] |= has_means && !is_column[index] ? value < 0 || value > 1 : value != 1;
   });
   std::vector<uint32_t> listed_indexes;
   for (uint32_t index = 0; index < counts.size(); ++index) {
-    if (is_real[index] && counts[index] >= kMinValueCount) listed_indexes.push_back(index);
+    if (is_real[index] && !is_column[index] && counts[index] >= kMinValueCount)
+      listed_indexes.push_back(index);
   }
   std::ranges::stable_sort(listed_indexes, std::greater(),
                            [&](uint32_t index) { return counts[index]; });
   listed_indexes.resize(std::min(listed_indexes.size(), kMaxListedKeyCount));
+  for (uint32_t index = 0; index < counts.size(); ++index) {
+    if (is_real[index] && is_column[index] && counts[index] > 0) listed_indexes.push_back(index);
+  }
 
   // The last group has the values of all unlisted keys.
   std::vector<std::vector<float>> groups(listed_indexes.size() + 1);
@@ -81,7 +96,7 @@ pb::ValueRanges measure_value_ranges(const SampledRows& sample) {
   for (uint32_t group = 0; group < listed_indexes.size(); ++group) {
     group_indexes[listed_indexes[group]] = group;
   }
-  bool has_indicators = false;
+  bool has_indicators = has_means;
   visit_values(sample, [&](uint32_t index, float value) {
     has_indicators |= !is_real[index];
     if (is_real[index]) groups[group_indexes[index]].push_back(value);
@@ -91,33 +106,35 @@ pb::ValueRanges measure_value_ranges(const SampledRows& sample) {
       std::ranges::count(std::span(examples.weights)
                              .first(std::min(examples.weights.size(), sample.input_row_count)),
                          0);
+  const auto is_sparse = [&](uint32_t group) {
+    return counts[listed_indexes[group]] < kMinValueCount;
+  };
   for (uint32_t group = 0; group < listed_indexes.size(); ++group) {
-    if (groups[group].size() < row_count) groups[group].push_back(0);  // Of the absent features.
-    pb::ValueRange& range = *ranges.add_listed() = measure_range(std::move(groups[group]));
-    range.set_key(examples.keys[listed_indexes[group]]);
+    if (is_sparse(group))
+      groups.back().insert(groups.back().end(), groups[group].begin(), groups[group].end());
   }
   const pb::ValueRange unlisted = measure_range(std::move(groups.back()));
   const float limit = get_limit(unlisted.min_value(), unlisted.max_value());
   if (limit > (has_indicators ? 1 : 0)) ranges.set_unlisted_limit(limit);
+  for (uint32_t group = 0; group < listed_indexes.size(); ++group) {
+    if (groups[group].size() < row_count) groups[group].push_back(0);  // Of the absent features.
+    pb::ValueRange& range = *ranges.add_listed() = measure_range(std::move(groups[group]));
+    range.set_key(examples.keys[listed_indexes[group]]);
+    if (!is_sparse(group)) continue;
+    // Its few values give a column only a limit, which those of other keys cannot lower.
+    set_limit(std::max(get_limit(range.min_value(), range.max_value()), ranges.unlisted_limit()),
+              range);
+    range.clear_magnitude();
+  }
   return ranges;
 }
 
-void remove_mean_ranges(const pb::InputSchema& schema, pb::ValueRanges& ranges) {
-  if (std::ranges::none_of(schema.list_rules(), &pb::ListRule::is_mean)) return;
-  absl::flat_hash_set<uint64_t> real_keys;
-  for (const data::Column& column : data::make_feature_columns(schema)) {
-    if (column.type == data::ColumnType::kReal)
-      real_keys.insert(data::make_hashed_key(column.seed));
-  }
-  data::remove_elements(*ranges.mutable_listed(), [&](const pb::ValueRange& range) {
-    return range.min_value() >= 0 && range.max_value() <= 1 && !real_keys.contains(range.key());
-  });
-  ranges.set_unlisted_limit(std::max(ranges.unlisted_limit(), 1.0F));
-}
-
 std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
-                                         pb::ValueRanges& ranges) {
+                                         pb::ValueRanges& ranges, const pb::InputSchema& schema) {
   const models::ValueRanges initial(initial_ranges);
+  const absl::flat_hash_set<uint64_t> column_keys = models::list_real_column_keys(schema);
+  absl::flat_hash_set<uint64_t> initial_keys;
+  for (const pb::ValueRange& range : initial_ranges.listed()) initial_keys.insert(range.key());
   // A limit of 0 stays, because the values that such a model has seen are unknown.
   ranges.set_unlisted_limit(std::clamp(ranges.unlisted_limit(), initial_ranges.unlisted_limit(),
                                        kMaxGrowth * initial_ranges.unlisted_limit()));
@@ -128,9 +145,19 @@ std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
   for (pb::ValueRange range : ranges.listed()) {
     const models::ValueRange& former = initial.find_range(range.key());
     const bool was_listed = former.magnitude > 0;
-    if (!was_listed && ++listed_count > kMaxListedKeyCount) continue;
+    const bool is_new = !initial_keys.contains(range.key());
+    if (is_new && !column_keys.contains(range.key()) && ++listed_count > kMaxListedKeyCount)
+      continue;
     const float former_limit = get_limit(former.min_value, former.max_value);
-    if (former_limit < kMinOrdinaryLimit && range.magnitude() > kMaxGrowth * former_limit) {
+    if (range.magnitude() == 0) {
+      // A few values extend no measured range. They replace the shared limit, unless that is tiny,
+      // and so are the column's weights huge.
+      if (was_listed) continue;
+      const bool is_bounded = !is_new || former_limit < kMinOrdinaryLimit;
+      set_limit(std::clamp(range.max_value(), former_limit,
+                           is_bounded ? kMaxGrowth * former_limit : HUGE_VALF),
+                range);
+    } else if (former_limit < kMinOrdinaryLimit && range.magnitude() > kMaxGrowth * former_limit) {
       reset_keys.push_back(range.key());
     } else if (was_listed) {
       range.set_min_value(std::min(range.min_value(), former.min_value));

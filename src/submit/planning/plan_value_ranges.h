@@ -8,17 +8,16 @@
 // See journal/bounded-influence.md.
 namespace spotps::submit {
 
-// Returns the ranges of the sample's input rows, without outliers. It lists the most frequent keys
-// whose values are not all 1. Requires a sample that is not normalized.
-pb::ValueRanges measure_value_ranges(const SampledRows& sample);
-
-// An element of a list with mean pooling may have any value up to 1, whatever the sample shows.
-void remove_mean_ranges(const pb::InputSchema& schema, pb::ValueRanges& ranges);
+// Returns the ranges of the sample's input rows, without outliers. It lists the real columns, and
+// the most frequent other keys whose values are not all 1. Requires a sample that is not
+// normalized.
+pb::ValueRanges measure_value_ranges(const SampledRows& sample, const pb::InputSchema& schema = {});
 
 // Extends ranges by those of the warm-start model. Returns, in ascending order, the keys whose
 // values were tiny and have grown far, so that their huge weights do not apply.
 std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
-                                         pb::ValueRanges& ranges);
+                                         pb::ValueRanges& ranges,
+                                         const pb::InputSchema& schema = {});
 
 // For a model that is trained on values which no sample has shown. Only tiny features keep their
 // range, because their weights are huge.

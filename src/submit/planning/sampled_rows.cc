@@ -244,6 +244,18 @@ bool is_grouped_by_label(const SampledRows& sample) {
   return excess_sum < 0 || sample.has_grouped_further_label;
 }
 
+double measure_minority_fraction(const SampledRows& sample) {
+  double positive_count = 0;
+  double negative_count = 0;
+  for (size_t row = 0; row < sample.input_row_count; ++row) {
+    if (sample.examples.get_weight(row) == 0) continue;
+    // A fractional label is an exact probability, and shows both values.
+    positive_count += sample.examples.labels[row] > 0;
+    negative_count += sample.examples.labels[row] < 1;
+  }
+  return std::min(positive_count, negative_count) / std::max<size_t>(sample.input_row_count, 1);
+}
+
 void merge_singleton_keys(SampledRows& sample) {
   // A row rarely has one of these twice, so their initial factors stay independent.
   constexpr uint32_t kMergedKeyCount = 1 << 14;

@@ -40,6 +40,9 @@ Result<SampledRows> sample_rows(const pb::Manifest& manifest, const SampleOption
 // Returns whether, for some label, adjacent rows of the input have a correlation above 1/2.
 bool is_grouped_by_label(const SampledRows& sample);
 
+// Returns the share of the input's rows that have a weight and the rarer binary label.
+double measure_minority_fraction(const SampledRows& sample);
+
 // Replaces the keys that occur once, whose steps no other row of one epoch reads, with a few merged
 // keys. That shrinks a model of the sample about threefold. Requires the intercept.
 void merge_singleton_keys(SampledRows& sample);

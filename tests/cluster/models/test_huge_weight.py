@@ -29,11 +29,10 @@ def test_one_huge_weight_does_not_ruin_the_model(tmp_path, model, optimizer, row
     assert compute_loss(1e6) < 1.015 * compute_loss(1)
 
 
-@pytest.mark.parametrize("cardinalities, epoch_count", [
-    ((5, 8), 50), ((50, 200, 20), 50),
-    pytest.param((50, 200, 20), 1, marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError, reason="journal/bugs/dominant-counts-need-epochs.md"))])
-def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, cardinalities,
+@pytest.mark.parametrize("model, cardinalities, epoch_count", [
+    ("lr", (5, 8), 50), ("lr", (50, 200, 20), 50), ("lr", (50, 200, 20), 1),
+    ("fm", (50, 200, 20), 1)])
+def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, model, cardinalities,
                                                                epoch_count):
     """The values have Zipf frequencies, so one row has about half of all events."""
     generator = np.random.default_rng(1)
@@ -45,8 +44,9 @@ def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, cardina
     rows = {f"c{index}": values for index, values in enumerate(cells[:-1])}
     path = write_csv(tmp_path / "data.csv", rows | {"label": cells[-1], "w": counts})
     job = FinishedJob(tmp_path / "out", "--data", path, "--weight-column", "w",
-                      "--epochs", epoch_count)
-    assert job.predict_rows(path) @ counts == pytest.approx(cells[-1] @ counts, rel=0.2)
+                      "--model", model, "--epochs", epoch_count)
+    assert job.predict_rows(path) @ counts == pytest.approx(cells[-1] @ counts, rel=0.1)
+    assert job.read_report()["example_count"] == epoch_count * len(counts)
 
 
 def write_heavy_rows(path):

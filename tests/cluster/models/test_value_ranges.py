@@ -164,3 +164,27 @@ def test_column_that_grows_through_a_large_remote_gzip_is_learnt(tmp_path):
                              "--data", f"{server.url}/bucket/rows.csv.gz")
     held_out = draw_rows(2) | {"padding": rows["padding"][:20_000]}
     assert measure_loss(remote, held_out) < 1.02 * measure_loss(local, held_out)
+
+
+@pytest.mark.parametrize("value_count", [10, 100])
+def test_elements_of_a_mean_list_do_not_displace_a_real_column(tmp_path, value_count):
+    generator = np.random.default_rng(1)
+    rows = draw_clicks(10_000, 1, (5,)) | {
+        "x": [1000 + row if row < value_count else "" for row in range(10_000)],
+        "history": ["|".join(map(str, items)) for items in generator.integers(
+            5000, size=(10_000, 80))]}
+    schema_path = tmp_path / "schema.yaml"
+    schema_path.write_text("labels: [label]\ncolumns:\n  c0: {type: categorical}\n"
+                           "  x: {type: real}\n  history: {type: list, pooling: mean}\n")
+    job = FinishedJob(tmp_path / "out", "--schema", schema_path,
+                      "--data", write_csv(tmp_path / "data.csv", rows))
+    assert [entry["max_value"] for entry in read_ranges(job)["listed"]] == [999 + value_count]
+
+
+def test_late_sparse_column_takes_its_own_limit_once(tmp_path):
+    arguments = []
+    for day, (value, expected_limits) in enumerate([("", []), (1000, [1000]), (1e9, [4000])]):
+        rows = draw_clicks(5000, day, (5,)) | {"x": [value] * 10 + [""] * 4990}
+        job = train_model(tmp_path, f"night-{day}", rows, *arguments)
+        assert [entry["max_value"] for entry in read_ranges(job)["listed"]] == expected_limits
+        arguments = ["--init-model", job.model_directory]

@@ -443,6 +443,31 @@ TEST(DcnLayoutTest, AddedFieldsMoveNoWeightAndStartAtZero) {
   EXPECT_EQ(new_parameters, expected);
 }
 
+TEST(DcnLayoutTest, AdditiveRowsFollowTheirFieldGroupAndStartAtZero) {
+  pb::DcnSettings settings = make_settings(16, 2, {30, 6});
+  settings.add_field_group_sizes(20);
+  std::vector<float> rows;
+  // A model of release 0.5.0, its warm start, and one that adds fields.
+  for (const int job_index : {0, 1, 2}) {
+    if (job_index == 1) settings.set_first_additive_group_number(2);
+    if (job_index == 2) settings.add_field_group_sizes(30);
+    const DenseLayout layout(settings);
+    const Shape shape(settings);
+    const std::vector<float> initial_values = list_initial_values(layout);
+    ASSERT_GT(initial_values.size(), rows.size());
+    rows.insert(rows.end(), initial_values.begin() + std::ssize(rows), initial_values.end());
+    const auto count_stored_values = [&] {
+      const std::vector<float> parameters = layout.unpack_rows(rows);
+      return std::ranges::count(std::span(parameters).subspan(shape.intercept_offset), 7);
+    };
+    const size_t value_count =
+        shape.default_embedding_offset + shape.input_width - shape.intercept_offset;
+    EXPECT_EQ(count_stored_values(), job_index == 2 ? value_count - size_t{30} * 16 : 0);
+    std::ranges::fill(rows, 7);
+    EXPECT_EQ(count_stored_values(), job_index == 0 ? 0 : value_count);
+  }
+}
+
 TEST(DcnFeatureMapperTest, ScalesAndCompressesValuesAndDropsUnknownFields) {
   pb::DcnSettings settings = make_settings(4, 0, {4});
   settings.add_scaled_keys(7);

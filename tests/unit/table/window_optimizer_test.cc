@@ -71,6 +71,15 @@ class WindowedRow {
   std::shared_ptr<ShardRows> rows_ = make_rows();
 };
 
+TEST(WindowOptimizerTest, MuonAddsToAnAdditiveMatrixEvenInTheLastWindow) {
+  WindowedRow row("w:float32:2:muon:learning_rate=20:weight_decay=40");
+  row.assign_row({1, 2, 1, 2, protocol::kAdditiveStepScale, -1});
+  row.add_gradient({0.5, -3});
+  row.add_gradient({0.25, 0});
+  row.close_window(399);
+  EXPECT_THAT(row.read_values(), testing::ElementsAre(1.75, -1));
+}
+
 TEST(WindowOptimizerTest, MuonStepsAlongTheWindowSumWhenItCloses) {
   WindowedRow row("w:float32:2:muon:learning_rate=20:weight_decay=40");
   row.assign_row({1, 1});

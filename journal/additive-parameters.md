@@ -1,0 +1,40 @@
+# Intercepts and default embeddings of the deep model
+
+`dcn` needed two kinds of parameter that neither of its optimizers can train: an intercept that [follows a late drift](bugs/dcn-misses-late-drift.md), and the embedding of
+[a value that training never saw](bugs/date-column-ruins-next-day.md). Both are now rows of the dense table, to which the servers add a window's pushes unchanged. The worker chooses the steps.
+
+| Where to keep them | Verdict |
+|---|---|
+| Rows of the dense table with a marked descriptor | Chosen. Every scorer, snapshot and warm start already reads that table. It costs one more dense row in each pull and push, beside about 30 for the default network with 39 fields. |
+| Reserved keys of the embeddings | Not built. The rate would be the embeddings', the accumulator would slow it night after night, and admission and expiry would apply. |
+| A third table | Not built. Every reader of a model would change. |
+| A correction by the submitter, after training | Not built. Snapshots and the workers' validation would lack it. |
+
+## Intercepts
+
+A run's step is its sum of weighted residuals over `8 sqrt(H)`, where `H` is the job's sum of `p (1 - p)`, extrapolated from the worker's recent runs. That is AdaGrad's last step at a rate of 0.125.
+The intercept thus remembers about `8 sqrt(H)` clicks: half of a job of 300 clicks, and 3% of one of 70,000, whose mean prediction it should leave with a noise of 1.6%. The rate was derived so, and not tuned.
+A window corrects at most a fifth of an error, since its pushes are one round old. In a shuffled job, which has no drift, the rate falls to 0.
+
+| 500,000 rows whose odds double in the last tenth; seeds 1 to 3 | Predicted over later clicks | Log-loss over the constant's |
+|---|---|---|
+| `lr` | 0.95; 1.01; 0.95 | 0.898; 0.912; 0.911 |
+| Before | 0.75; 0.74; 0.71 | 0.917; 0.932; 0.934 |
+| Now | 1.00; 1.02; 0.96 | 0.899; 0.914; 0.913 |
+
+**Wrong guess: that an intercept would also calibrate [a rare label](bugs/rare-label-is-underpredicted.md).**
+
+## Default embeddings
+
+A field's default embedding is the mean over a run's distinct keys, averaged over about five windows. For a constant column it is that column's embedding. In a field of many values, rare keys dominate it, and they are
+what a new key resembles. It needs no threshold between the two, and does not change the training, except that keys which are not admitted use it there too.
+
+Dropping fields at random during training was not built: it would remove signal from every job, and only approximate the constant column's embedding.
+
+The rule was checked on a second generator, with Zipf values, an interaction, a date and three versions. Each cell is the log-loss over the constant's, as the mean of three seeds, after three nights of 100,000 rows:
+
+| Scored rows | `lr` | Before | Now |
+|---|---|---|---|
+| The last night's date | 0.899 | 0.892 | 0.892 |
+| The next date | 0.902 | 0.939 | 0.892 |
+| That with a new version | 0.905 | 0.940 | 0.890 |

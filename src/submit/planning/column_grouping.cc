@@ -1,0 +1,163 @@
+#include "submit/planning/column_grouping.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "base/hash.h"
+#include "data/features/columns.h"
+#include "models/dcn/feature_mapper.h"
+#include "models/dcn/shape.h"
+#include "models/input_sample.h"
+#include "submit/job_errors.h"
+
+namespace spotps::submit {
+namespace {
+
+constexpr size_t kProbeCount = 128;
+constexpr size_t kRowsPerProbe = 128;
+constexpr size_t kMaxCellCount = 1 << 23;  // Bounds the memory with thousands of fields.
+
+// For each sampled row, a hash of its keys in one field.
+using FieldValues = std::vector<uint32_t>;
+
+Result<std::vector<FieldValues>> sample_fields(const pb::Manifest& manifest,
+                                               const pb::DcnSettings& network) {
+  const models::dcn::FeatureMapper mapper(network);
+  std::vector<FieldValues> fields(models::dcn::count_fields(network));
+  const auto add_batch = [&](const data::ExampleBatch& batch) {
+    for (size_t row = 0; row < batch.get_row_count(); ++row) {
+      for (FieldValues& values : fields) values.push_back(0);
+      for (size_t offset = batch.row_offsets[row]; offset < batch.row_offsets[row + 1]; ++offset) {
+        const uint32_t field = mapper.find_field(batch, offset);
+        if (field < fields.size()) fields[field].back() += base::mix64(batch.keys[offset]);
+      }
+    }
+  };
+  RETURN_IF_ERROR(models::read_probes(
+      manifest, kProbeCount,
+      std::clamp<size_t>(kMaxCellCount / kProbeCount / fields.size(), 2, kRowsPerProbe), add_batch,
+      {.includes_fields = true}));
+  return fields;
+}
+
+absl::flat_hash_map<uint32_t, double> count_values(const FieldValues& values) {
+  absl::flat_hash_map<uint32_t, double> counts;
+  for (const uint32_t value : values) ++counts[value];
+  return counts;
+}
+
+// Returns the number of rows that would differ from another one in a random order.
+double count_random_mismatches(const FieldValues& values) {
+  const auto row_count = static_cast<double>(values.size());
+  double mismatch_count = 0;
+  for (const auto& [value, count] : count_values(values)) {
+    mismatch_count += count * (1 - count / row_count);
+  }
+  return mismatch_count;
+}
+
+// Returns whether adjacent rows nearly always have one value, and rows at the distance often do.
+bool has_groups(const FieldValues& values, size_t distance) {
+  constexpr double kMaxAdjacentRatio = 0.1;
+  constexpr double kMaxDistantRatio = 0.75;
+  constexpr double kMinMismatchCount = 64;  // Fewer rows can be adjacent by chance.
+  const auto count_mismatches = [&](size_t lag) {
+    double count = 0;
+    for (size_t row = lag; row < values.size(); ++row) count += values[row] != values[row - lag];
+    return count;
+  };
+  const double random_count = count_random_mismatches(values);
+  return random_count >= kMinMismatchCount &&
+         count_mismatches(1) < kMaxAdjacentRatio * random_count &&
+         count_mismatches(distance) < kMaxDistantRatio * random_count;
+}
+
+// Returns whether the rows of each time mostly have one value, as of a holiday or a release.
+bool follows_time(const FieldValues& values, const FieldValues& times) {
+  constexpr double kMaxMismatchRatio = 0.25;
+  absl::flat_hash_map<uint32_t, uint32_t> first_values;
+  double mismatch_count = 0;
+  for (size_t row = 0; row < values.size(); ++row) {
+    mismatch_count += first_values.emplace(times[row], values[row]).first->second != values[row];
+  }
+  return mismatch_count < kMaxMismatchRatio * count_random_mismatches(values);
+}
+
+// Returns whether the validation rows are from several of the input's groups. Rows of a later time
+// are from its last group, or from none.
+bool validates_several_groups(const FieldValues& values, const FieldValues& validation_values) {
+  constexpr double kMinFraction = 0.02;
+  const absl::flat_hash_set<uint32_t> known_values(values.begin(), values.end());
+  double known_count = 0;
+  double max_count = 0;
+  for (const auto& [value, count] : count_values(validation_values)) {
+    if (!known_values.contains(value)) continue;
+    known_count += count;
+    max_count = std::max(max_count, count);
+  }
+  return known_count - max_count > kMinFraction * static_cast<double>(validation_values.size());
+}
+
+// The groups of a date and of a country look alike, so the column's type or name must tell.
+bool is_time_column(const data::Column& column) {
+  constexpr std::string_view kTimeWords[] = {"date",   "datetime", "day",  "dayofweek", "dow",
+                                             "ds",     "dt",       "hh",   "hour",      "hr",
+                                             "minute", "month",    "time", "timestamp", "ts",
+                                             "week",   "weekday",  "year", "ymd",       "yyyymmdd"};
+  std::vector<std::string> words(1);
+  char previous = 0;
+  for (const char character : column.name) {
+    const bool is_letter = absl::ascii_isalpha(character);
+    if (!is_letter || (absl::ascii_isupper(character) && absl::ascii_islower(previous))) {
+      words.emplace_back();
+    }
+    if (is_letter) words.back() += absl::ascii_tolower(character);
+    previous = character;
+  }
+  return column.has_times || std::ranges::find_first_of(words, kTimeWords) != words.end();
+}
+
+}  // namespace
+
+Result<bool> is_grouped_by_column(const pb::Manifest& manifest,
+                                  const std::optional<pb::Manifest>& validation,
+                                  const pb::DcnSettings& network) {
+  const bool has_names = manifest.schema().format() == pb::FORMAT_CSV;
+  if (!has_names && !validation) return false;
+  ASSIGN_OR_RETURN(const std::vector<FieldValues> fields, sample_fields(manifest, network));
+  const size_t probe_length = std::max<size_t>(fields.front().size() / kProbeCount, 2);
+  std::vector<uint32_t> time_fields;
+  std::vector<uint32_t> grouped_fields;
+  // Without validation rows, groups below 1% of the input could be the requests of a log.
+  const size_t distance = validation ? probe_length / 2 : probe_length;
+  for (const data::Column& column : data::make_feature_columns(manifest.schema())) {
+    const uint32_t field = column.field_index;
+    if (!has_names || field >= fields.size() || column.type == data::ColumnType::kReal) continue;
+    if (!is_time_column(column)) {
+      grouped_fields.push_back(field);
+    } else if (has_groups(fields[field], probe_length)) {
+      time_fields.push_back(field);
+    }
+  }
+  for (uint32_t field = 0; !has_names && field < fields.size(); ++field) {
+    grouped_fields.push_back(field);
+  }
+  std::erase_if(grouped_fields, [&](uint32_t field) {
+    return !has_groups(fields[field], distance) ||
+           std::ranges::any_of(time_fields, [&](uint32_t time_field) {
+             return follows_time(fields[field], fields[time_field]);
+           });
+  });
+  if (grouped_fields.empty() || !validation) return !grouped_fields.empty();
+  const Result<std::vector<FieldValues>> validation_fields = sample_fields(*validation, network);
+  RETURN_IF_ERROR(name_option("--validation", validation_fields.status()));
+  return std::ranges::any_of(grouped_fields, [&](uint32_t field) {
+    return validates_several_groups(fields[field], (*validation_fields)[field]);
+  });
+}
+
+}  // namespace spotps::submit

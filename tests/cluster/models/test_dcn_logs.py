@@ -1,0 +1,147 @@
+"""`--model dcn` on ordinary logs: new values, rare labels, drift, groups and late columns."""
+
+import json
+import re
+import tarfile
+
+import numpy as np
+import pytest
+
+from harness import FIXTURE_DIRECTORY, run_spotps
+from planted_clicks import FinishedJob, compute_log_loss, draw_clicks, select_rows, write_csv
+
+CARDINALITIES = (50, 200, 20)
+
+
+def train_network(directory, name, rows, *arguments):
+    return FinishedJob(directory / name, "--model=dcn", "--hidden-units=32,16", *arguments,
+                       "--data", write_csv(directory / f"{name}.csv", rows))
+
+
+def predict_rows(job, rows):
+    return job.predict_rows(write_csv(job.output_directory.with_suffix(".scored.csv"), rows))
+
+
+def measure_loss(job, rows):
+    return compute_log_loss(predict_rows(job, rows), rows["label"])
+
+
+def draw_day(seed, date, versions=(1, 2, 3), row_count=40_000):
+    """The labels depend on neither the date nor the version."""
+    return draw_clicks(row_count, seed, CARDINALITIES) | {
+        "date": [date] * row_count, "version": np.resize([f"v{n}" for n in versions], row_count)}
+
+
+@pytest.mark.parametrize("arguments", [[], ["--admission-count=2"]])
+def test_new_date_and_version_cost_nothing_after_each_night(tmp_path, arguments):
+    for day in (1, 2):
+        job = train_network(tmp_path, f"night-{day}", draw_day(day, f"2027-01-0{day}"), *arguments)
+        arguments = ["--init-model", job.model_directory]
+        reported_loss = measure_loss(job, draw_day(9, f"2027-01-0{day}"))
+        assert measure_loss(job, draw_day(9, f"2027-01-0{day + 1}", [4])) < 1.003 * reported_loss
+
+
+def test_rare_label_is_calibrated(tmp_path):
+    rows = draw_clicks(400_000, 1, CARDINALITIES, bias=-7.3)
+    assert 300 < rows["label"].sum() < 600
+    predictions = predict_rows(train_network(tmp_path, "out", rows),
+                               draw_clicks(50_000, 2, CARDINALITIES))
+    assert predictions.mean() == pytest.approx(rows["label"].mean(), rel=0.1)
+
+
+def test_each_label_follows_a_late_drift(tmp_path):
+    def draw_rows(seed, shifts):
+        rows = draw_clicks(len(shifts), seed, CARDINALITIES, bias=-1.5 + shifts)
+        return rows | {"sale": draw_clicks(len(shifts), seed, CARDINALITIES, bias=-0.5 - shifts,
+                                           weight_seed=1)["label"]}
+
+    schema_path = tmp_path / "schema.yaml"
+    schema_path.write_text("labels: [label, sale]\ncolumns:\n" + "".join(
+        f"  c{index}: {{type: categorical}}\n" for index in range(len(CARDINALITIES))))
+    job = train_network(tmp_path, "out", draw_rows(1, 0.7 * (np.arange(300_000) >= 270_000)),
+                        "--schema", schema_path)
+    later_rows = draw_rows(2, np.full(50_000, 0.7))
+    assert predict_rows(job, later_rows).reshape(-1, 2).mean(axis=0) == pytest.approx(
+        [later_rows["label"].mean(), later_rows["sale"].mean()], rel=0.08)
+
+
+def test_many_cross_layers_learn_heavy_tailed_columns(tmp_path):
+    def draw_rows(seed):
+        generator = np.random.default_rng(seed + 100)
+        logarithms = (0.9 * generator.normal(size=30_000)
+                      + 0.44 * generator.normal(size=(20, 30_000)))
+        scores = np.random.default_rng(3).normal(0, 0.15, 20) @ logarithms
+        return draw_clicks(30_000, seed, CARDINALITIES, bias=scores - 2) | {
+            f"x{index}": np.exp(3 * values).round(5) for index, values in enumerate(logarithms)}
+
+    arguments = ["--real-columns", ",".join(f"x{index}" for index in range(20))]
+    job = train_network(tmp_path, "out", draw_rows(1), *arguments, "--cross-layers=12")
+    linear_job = FinishedJob(tmp_path / "linear", "--data", tmp_path / "out.csv", *arguments)
+    assert measure_loss(job, draw_rows(2)) < 1.02 * measure_loss(linear_job, draw_rows(2))
+
+
+ROW_INDEXES = np.arange(6000)
+SIXTHS = ROW_INDEXES // 1000
+DATES = np.array([f"2027-01-0{day}" for day in range(1, 7)])
+
+
+@pytest.mark.parametrize("columns, validation_rows, expected_order", [
+    ({"country": SIXTHS}, None, "shuffle"),
+    ({"country": SIXTHS}, slice(None, None, 3), "shuffle"),
+    ({"period": DATES[SIXTHS], "country": ROW_INDEXES // 250 % 4}, None, "shuffle"),
+    ({"country": SIXTHS, "day": ROW_INDEXES // 250 % 4}, None, "shuffle"),
+    ({"advertiser": ROW_INDEXES // 40}, slice(None, None, 3), "shuffle"),
+    ({"country": ROW_INDEXES % 6}, None, "time"),
+    ({"period": DATES[SIXTHS]}, None, "time"),
+    ({"eventHour": SIXTHS}, slice(None, None, 3), "time"),
+    ({"hour": ROW_INDEXES // 250, "version": ROW_INDEXES // 3100}, None, "time"),
+    ({"batch": SIXTHS}, slice(-500, None), "time"),
+    ({"request": ROW_INDEXES // 40}, None, "time")])
+def test_only_groups_other_than_times_are_shuffled(tmp_path, columns, validation_rows,
+                                                   expected_order):
+    arguments = []
+    if validation_rows is not None:
+        arguments = ["--validation", write_csv(tmp_path / "held-out.csv", select_rows(
+            draw_clicks(6000, 2, (5, 8)) | columns, validation_rows))]
+    job = train_network(tmp_path, "out", draw_clicks(6000, 1, (5, 8)) | columns, *arguments)
+    assert job.read_report()["input_order"] == expected_order
+
+
+@pytest.mark.parametrize("first_cell, unit", [("", 1e-6), (0, 1e8)])
+def test_real_column_is_scaled_by_the_first_job_that_has_its_values(tmp_path, first_cell, unit):
+    def draw_rows(seed):
+        values = np.random.default_rng(seed + 100).lognormal(0, 0.7, 20_000)
+        return draw_clicks(20_000, seed, (5, 8), bias=1.5 * np.log(values) - 2) | {
+            "x": unit * values}
+
+    first = train_network(tmp_path, "first", draw_rows(1) | {"x": [first_cell] * 20_000},
+                          "--real-columns=x")
+    warm = train_network(tmp_path, "warm", draw_rows(2), "--init-model", first.model_directory)
+    cold = train_network(tmp_path, "cold", draw_rows(2), "--real-columns=x")
+    assert measure_loss(warm, draw_rows(3)) < 1.02 * measure_loss(cold, draw_rows(3))
+
+
+def test_model_of_release_0_5_keeps_its_predictions_and_continues(tmp_path):
+    """0.5.0 trained the fixture on draw_day(1, "2027-01-01"), and predicted later_rows."""
+    with tarfile.open(FIXTURE_DIRECTORY / "dcn-0.5.0.tar.gz") as archive:
+        archive.extractall(tmp_path)
+    later_rows = draw_day(9, "2027-01-02", [3, 4], row_count=100)
+    output = run_spotps("predict", "--model", tmp_path / "model", "--data",
+                        write_csv(tmp_path / "later.csv", later_rows)).stdout
+    assert np.array(output.split(), dtype=float) == pytest.approx(
+        np.loadtxt(tmp_path / "predictions.txt"), abs=1e-6)
+
+    job = train_network(tmp_path, "next", draw_day(2, "2027-01-02"),
+                        "--init-model", tmp_path / "model")
+    reported_loss = measure_loss(job, draw_day(9, "2027-01-02"))
+    assert measure_loss(job, draw_day(9, "2027-01-03")) < 1.003 * reported_loss
+
+
+def test_help_states_the_default_rates(tmp_path):
+    job = train_network(tmp_path, "out", draw_clicks(2000, 1, (5, 8)))
+    tables = json.loads((job.model_directory / "model.json").read_text())["tables"]
+    help_text = " ".join(run_spotps("train", "--help").stdout.split())
+    for option, table in zip(["--learning-rate", "--dense-learning-rate"], tables):
+        stated_rate = re.search(rf"{option} FLOAT [^-]*?\[([\d.]+)\]", help_text)[1]
+        assert table["spec"]["column_groups"][0]["learning_rate"] == pytest.approx(
+            float(stated_rate))
