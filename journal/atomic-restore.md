@@ -25,4 +25,4 @@ written directly before the submission. Once the successor has rotated that snap
 Giving each job its own copies was not built. A restore would copy all converted input, and would still need the snapshot kept.
 
 A restore that is killed between the marker and the submission leaves the marker. The cost is that a cancellation then keeps files until the
-next publication. A replacement on the same cluster writes no such marker, because the log names the successor.
+next publication. A replacement on the same cluster writes its marker after the submission, because the log names the successor.

@@ -97,6 +97,7 @@ Status submit_job(const SubmitOptions& options) {
     ticket.reset();
   };
   const auto may_resume = [&](const pb::JobReply& job) {
+    options.job.input.listings->clear();
     const Status status = resume_spec({options.job, run, run.scratch_directory}, job).status();
     return status.code() != submit::kOtherJobUnfinished;
   };
@@ -104,6 +105,7 @@ Status submit_job(const SubmitOptions& options) {
   // A command without --queue may take the cluster during the planning.
   do {
     if (ticket) RETURN_IF_ERROR(ticket->wait_for_turn(may_resume));
+    options.job.input.listings->clear();  // --data may have changed during a wait.
     const Result<pb::JobSpec> spec = make_spec({options.job, run, run.scratch_directory});
     if (!spec.ok() && !(ticket && spec.status().code() == submit::kOtherJobUnfinished))
       return spec.status();

@@ -86,7 +86,8 @@ class JobRunner {
   Status run_until_sealed(const pb::JobSpec& requested_spec) {
     ASSIGN_OR_RETURN(const pb::JobReply latest_job, client_.fetch_job(0, options_.outage_timeout));
     ASSIGN_OR_RETURN(const pb::JobSpec spec, start_job(latest_job, requested_spec));
-    Status status = wait_until_sealed(spec, ValidationPrefetch(options_, spec, workload_));
+    Status status =
+        explain_refusal(wait_until_sealed(spec, ValidationPrefetch(options_, spec, workload_)));
     if (status.code() == kJobCancelled) remove_job_files(options_, spec);
     return status;
   }
@@ -207,6 +208,8 @@ class JobRunner {
     if (replaces_job) {
       spdlog::info("job {} is cancelled; its commits after the snapshot are lost",
                    spec.previous_job_id());
+      // Only now, so that a refused command leaves no successor. It serves other clusters.
+      static_cast<void>(SnapshotStore(options_).add_successor(get_restored_name(spec), job_id_));
     }
     if (spec.has_restore()) {
       spdlog::info("job {} restores snapshot {}, with {} of {} units", spec.job_id(),

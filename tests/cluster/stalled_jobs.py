@@ -26,13 +26,14 @@ def write_validated_job(directory):
 
 
 def stall_job(cluster, *arguments, snapshot_count=1):
-    """Returns the submitter, which still runs."""
+    """Returns the submitter, which still runs. If snapshot_count is 0, no worker has run."""
     submitter = cluster.start_submitter(*arguments)
     wait_until(lambda: "staleness bound" in submitter.read_log() or not submitter.is_running(),
                "the submission")
-    worker = cluster.start_worker()
-    wait_for_snapshots(submitter, snapshot_count)
-    worker.kill()
+    if snapshot_count > 0:
+        worker = cluster.start_worker()
+        wait_for_snapshots(submitter, snapshot_count)
+        worker.kill()
     return submitter
 
 

@@ -1,5 +1,6 @@
 #include "cli/launcher/train_state.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -177,7 +178,8 @@ Result<std::optional<pb::JobSpec>> plan_restore_without_job(const submit::JobCom
                     "changed since the snapshot"});
 }
 
-// Returns nullopt unless a snapshot is to be restored, in place of any unfinished job.
+// Returns the job to run on empty nodes, in place of any unfinished one: a restored job, or the
+// unfinished one if its commit log is lost. Returns nullopt otherwise.
 Result<std::optional<pb::JobSpec>> plan_restore(const submit::JobCommand& command, bool has_job) {
   const std::string directory = get_state_directory(command.run.output_directory);
   if (!has_job) return plan_restore_without_job(command);
@@ -185,7 +187,13 @@ Result<std::optional<pb::JobSpec>> plan_restore(const submit::JobCommand& comman
   if (has_log && !command.run.restores_snapshot) return std::optional<pb::JobSpec>();
   ASSIGN_OR_RETURN(const pb::JobSpec stored_spec, read_spec(directory));
   ASSIGN_OR_RETURN(auto spec, submit::plan_restore(command, &stored_spec));
-  if (!spec) return spec;
+  if (!spec) {
+    ASSIGN_OR_RETURN(spec, submit::make_resumed_spec(command, stored_spec, /*is_sealed=*/false));
+    spdlog::warn(
+        "job {} has neither its commit log nor a usable snapshot, so it starts from the beginning",
+        spec->job_id());
+    return spec;
+  }
   // Whatever can refuse the new job precedes the deletion of the nodes' data.
   RETURN_IF_ERROR(etcd::find_etcd_executable().status());
   pb::JobSpec submitted_spec = *spec;

@@ -117,17 +117,25 @@ Result<pb::JobSpec> revise_snapshot_spec(const JobCommand& command, const pb::Jo
   return revised_spec;
 }
 
-void assign_new_job_id(const pb::JobSpec* replaced_spec, pb::JobSpec& spec) {
-  auto& job_ids = *spec.mutable_restore()->mutable_previous_job_ids();
+// Makes the snapshot's spec name the jobs that a restore continues. Among them is the job of
+// --job-id if that has itself restored a snapshot of the same job.
+void add_previous_job_ids(const SubmitterOptions& run, const std::vector<SnapshotEntry>& entries,
+                          const pb::JobSpec* replaced_spec, pb::JobSpec& spec) {
   const auto add_job_id = [&](uint64_t job_id) {
-    if (std::ranges::count(job_ids, job_id) == 0) job_ids.Add(job_id);
+    if (!protocol::is_successor_of(spec, job_id))
+      spec.mutable_restore()->add_previous_job_ids(job_id);
   };
   add_job_id(spec.job_id());
   if (replaced_spec != nullptr) {
     std::ranges::for_each(replaced_spec->restore().previous_job_ids(), add_job_id);
     add_job_id(replaced_spec->job_id());
   }
-  spec.set_job_id(generate_job_id());
+  for (const SnapshotEntry& entry : entries) {
+    if (entry.job_id == spec.job_id() &&
+        std::ranges::count(entry.successor_job_ids, run.job_id) > 0) {
+      add_job_id(run.job_id);
+    }
+  }
 }
 
 // Returns nullopt, after a warning, if the snapshot is not usable. Sets has_missing_file if that is
@@ -148,6 +156,7 @@ Result<std::optional<pb::JobSpec>> open_snapshot(const JobCommand& command,
   Result<pb::JobSpec> spec = read_snapshot_job(location, store.get_retry_policy());
   if (!spec.ok()) return skip_if_corrupt(spec.status());
   const Status status = check_is_restorable(command.run, entries, *spec, replaced_spec);
+  add_previous_job_ids(command.run, entries, replaced_spec, *spec);
   spec = status.ok() ? revise_snapshot_spec(command, *spec, replaced_spec) : status;
   if (spec.status().code() == kOtherJobUnfinished) {
     spdlog::warn("snapshot {} is not of this command's job, and is not used: {}", location,
@@ -191,7 +200,7 @@ Result<std::optional<pb::JobSpec>> plan_from_entries(const JobCommand& command,
                                                      const pb::JobSpec* replaced_spec) {
   ASSIGN_OR_RETURN(auto spec, open_newest_snapshot(command, entries, replaced_spec));
   if (spec) {
-    assign_new_job_id(replaced_spec, *spec);
+    spec->set_job_id(generate_job_id());
     plan_shards(command.job, *spec);
   }
   if (spec || !command.run.restores_snapshot) return spec;

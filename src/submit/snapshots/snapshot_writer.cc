@@ -137,7 +137,10 @@ class SnapshotWriter {
       }
       // The job that has restored it may still be loading it, and removes it later.
       if (entry.is_restored && entry.job_id == spec_.job_id()) continue;
-      RETURN_IF_ERROR(store_.remove_snapshot(entry.name));
+      // Without the permission to delete, a failed snapshot must not prevent the first three.
+      const Status status = store_.remove_snapshot(entry.name);
+      if (entry.is_complete || status.code() != ErrorCode::kPermissionDenied)
+        RETURN_IF_ERROR(status);
     }
     return sequence_number;
   }

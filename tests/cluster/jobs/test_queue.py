@@ -3,7 +3,7 @@
 import signal
 
 from harness import wait_until
-from job_commands import JobCluster, make_rows, read_key_counts
+from job_commands import JobCluster, RequestBarrier, make_rows, read_key_counts
 
 
 def make_arguments(directory, index):
@@ -56,3 +56,22 @@ def test_staying_worker_outlives_a_cancelled_job_and_drains_within_one(start_spo
             worker.wait_for_success()
         cluster.run_command("cancel").check_returncode()
         assert submitter.wait_for_exit() == 5
+
+
+def test_command_that_loses_the_cluster_lists_its_input_again(storage, start_spotps, tmp_path):
+    cluster = JobCluster(start_spotps, tmp_path)
+    storage.put_object("/bucket/day/1.libsvm", make_rows(1))
+    barrier = RequestBarrier(lambda request: request.path.startswith("/bucket/day/"))
+    storage.select_request_fault = barrier
+    submitter = cluster.start_submitter("--model", "integer", "--data", "s3://bucket/day/",
+                                        "--queue", "--output", tmp_path / "out")
+    barrier.wait_for_request()
+    cluster.abandon_job(*make_arguments(tmp_path, 0))
+    log_size = len(submitter.read_log())
+    barrier.release_requests()
+    wait_until(lambda: "waiting for the cluster" in submitter.read_log()[log_size:], "the wait")
+    storage.put_object("/bucket/day/2.libsvm", make_rows(2))
+    cluster.run_command("cancel").check_returncode()
+    cluster.start_worker()
+    submitter.wait_for_success()
+    assert read_key_counts(tmp_path / "out") == {1: 10, 2: 10}

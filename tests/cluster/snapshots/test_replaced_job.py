@@ -109,3 +109,18 @@ def test_job_with_the_largest_specification_is_restored(tmp_path):
         run_units(cluster)
         assert cluster.wait()[names[-1]].lookup([0]).tolist() == [[4]]
     assert json.loads((output / "report.json").read_text())["restored_unit_count"] == 1
+
+
+@pytest.mark.parametrize("is_cluster_lost", [False, True])
+def test_job_id_of_a_restored_job_selects_its_first_snapshot(storage, start_spotps, tmp_path,
+                                                             is_cluster_lost):
+    cluster = start_cluster(start_spotps, tmp_path)
+    arguments = [*write_validated_job(tmp_path), "--output", OUTPUT]
+    stall_job(cluster, *arguments).kill()
+    stall_job(cluster, *arguments, "--restore", snapshot_count=0).kill()
+    arguments += ["--restore", *cluster.get_job_id_arguments()]
+    if is_cluster_lost:
+        cluster = start_cluster(start_spotps, tmp_path / "new")
+    for _ in range(2):
+        finish_job(cluster, *arguments).wait_for_success()
+    assert read_report(storage)["restored_unit_count"] > 0

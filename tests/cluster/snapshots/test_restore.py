@@ -87,6 +87,19 @@ def test_train_waits_for_its_servers_disks_unless_restore_is_passed(start_train)
     check_is_restored(train.output_directory, commits)
 
 
+def test_train_without_its_log_and_without_a_snapshot_starts_again(start_train, tmp_path):
+    arguments = [*make_job_arguments(1000, 30), *SMALL_CLUSTER]
+    train = start_train(*arguments)
+    train.wait_for_commits()
+    destroy_disks(train, ["coordinator", "etcd"])
+    for index in range(2):
+        (tmp_path / f"worker-{index}").write_text(f"{FULL_SPEED}\n")
+    train = start_train(*arguments, environment={"SPOTPS_SPEED_DIRECTORY": str(tmp_path)})
+    train.wait_for_success()
+    assert "starts from the beginning" in train.read_log()
+    check_job_result(train.output_directory, 1000)
+
+
 def test_snapshot_of_other_input_is_not_restored(start_train, tmp_path):
     path = tmp_path / "rows.libsvm"
     path.write_bytes(make_rows(1, 1000))

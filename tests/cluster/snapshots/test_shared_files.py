@@ -1,10 +1,11 @@
 """A job deletes only its own files, and needs none in an output that it has left."""
 
 import json
+import signal
 
 import pytest
 
-from harness import wait_until
+from harness import pause_processes, wait_until
 from job_commands import read_key_counts
 from stalled_jobs import (OUTPUT, SLOW_JOB, finish_job, get_job, list_manifests, list_objects,
                           read_report, stall_job, start_cluster, start_fast_worker,
@@ -123,3 +124,15 @@ def test_long_file_list_is_made_again_for_another_output(storage, start_spotps, 
     start_fast_worker(cluster)
     submitter.wait_for_success()
     assert read_key_counts(tmp_path / "out") == dict.fromkeys(range(LONG_LIST_FILE_COUNT), 1)
+
+
+def test_cancelled_job_removes_its_files_after_another_has_started(storage, start_spotps, tmp_path,
+                                                                   arguments):
+    cluster = start_cluster(start_spotps, tmp_path)
+    submitter = stall_job(cluster, *arguments)
+    pause_processes([submitter.pid])
+    cluster.run_command("cancel").check_returncode()
+    cluster.abandon_job("--model", "integer", "--output", tmp_path / "other")
+    submitter.send_signal(signal.SIGCONT)
+    assert submitter.wait_for_exit() == 5
+    assert list_manifests(storage) == list_objects(storage, "/converted-input/") == []

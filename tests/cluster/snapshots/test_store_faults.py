@@ -11,8 +11,8 @@ import threading
 import pytest
 
 from job_commands import make_rows, read_key_counts
-from stalled_jobs import (OUTPUT, finish_job, get_job, read_report, stall_job, start_cluster,
-                          start_fast_worker)
+from stalled_jobs import (OUTPUT, finish_job, get_job, list_manifests, read_report, stall_job,
+                          start_cluster, start_fast_worker)
 
 KEYS = [1, 2]
 ROW_COUNT = 500
@@ -94,3 +94,19 @@ def test_failed_request_loses_nothing(storage, start_spotps, tmp_path, command):
         cases = zip(request_indexes, FAULTS)
     for request_index, fault in cases:
         check_run(request_index, fault)
+
+
+def test_failed_snapshot_that_cannot_be_deleted_blocks_no_other(storage, start_spotps, tmp_path):
+    for key in KEYS:
+        storage.put_object(f"/bucket/day/{key}.libsvm", make_rows(key, ROW_COUNT))
+    failed_paths = []
+
+    def select_fault(request):
+        if request.path.endswith("/job.pb") and not failed_paths:
+            failed_paths.append(request.path)
+            return "deny"
+        return "deny" if request.command == "DELETE" else None
+
+    storage.select_request_fault = select_fault
+    stall_job(start_cluster(start_spotps, tmp_path), *ARGUMENTS, "--snapshot-interval-seconds", 0.2)
+    assert failed_paths and list_manifests(storage)
