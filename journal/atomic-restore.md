@@ -26,3 +26,19 @@ Giving each job its own copies was not built. A restore would copy all converted
 
 A restore that is killed between the marker and the submission leaves the marker. The cost is that a cancellation then keeps files until the
 next publication. A replacement on the same cluster writes its marker after the submission, because the log names the successor.
+
+## Failed requests
+
+`SPOTPS_ALL_STORE_FAULTS=1 pytest tests/cluster/snapshots/test_store_faults.py` fails each of the submitter's requests in turn, for an `integer` job
+with its input and output in a mock store. A submission, a resume, a restore and a replacement, each with its publication, made 221 requests.
+
+| Fault | Exit status 0 | Exit status 1, or killed |
+|---|---|---|
+| 403 | 137 | 84 |
+| 404 without an error code | 135 | 86 |
+| 500 | 221 | 0 |
+| 400 `RequestTimeout` | 221 | 0 |
+| SIGKILL | 0 | 221 |
+
+In all 1,105 runs the command or its repetition published the exact model, and kept the job or the snapshot that it should continue.
+The suite runs 20 of them. Requests that never get an answer, and those for `--validation` and `--init-model`, are not among them.
