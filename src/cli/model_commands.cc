@@ -93,7 +93,9 @@ std::string format_quality_table(const protocol::Json& quality) {
   const std::vector<const char*> names = quality.contains("rmse")
                                              ? std::vector{"rmse"}
                                              : std::vector{"log_loss", "auc", "calibration"};
-  std::string text = fmt::format("slice\tlabel\texample_count\t{}\n", fmt::join(names, "\t"));
+  const bool lacks_weights = !quality.value("is_weighted", true);
+  std::string text = fmt::format("slice\tlabel\texample_count\t{}{}\n", fmt::join(names, "\t"),
+                                 lacks_weights ? "\tweighting" : "");
   const auto append_lines = [&](std::string_view slice, const protocol::Json& fields) {
     for (const auto& [label, figures] : fields.at("labels").items()) {
       text += fmt::format("{}\t{}\t{}", slice, label, figures.at("example_count").dump());
@@ -101,7 +103,7 @@ std::string format_quality_table(const protocol::Json& quality) {
         const protocol::Json& figure = figures.at(name);
         text += fmt::format("\t{:.6f}", figure.is_null() ? NAN : figure.get<double>());
       }
-      text += '\n';
+      text += lacks_weights ? "\tunweighted\n" : "\n";
     }
   };
   append_lines("(all)", quality);

@@ -120,15 +120,15 @@ void add_submitter_options(CLI::App& command, submit::SubmitterOptions& options)
       .add_option(
           "--max-regression", limits.max_regression,
           "Reject a model that loses a larger share of --init-model's gain on --validation; "
-          "inf also skips the check of the labels")
+          "inf also skips the check of the labels and dcn's comparison with lr")
       ->each([&limits](const std::string&) { limits.has_given_max_regression = true; })
       ->check(make_number_validator(0) | CLI::IsMember({"inf"}).description(""))
       ->capture_default_str()
       ->group(kGroup);
   command
       .add_flag("--publish-inconclusive", limits.publishes_inconclusive,
-                "Publish a model that uneven row weights keep the quality gate from judging, and "
-                "let dcn train on such weights")
+                "Publish a model that the quality gate cannot judge, as with uneven row weights, "
+                "and let dcn train on such weights")
       ->group(kGroup);
   const auto set_init_model = [&options](const std::string& location) {
     (submit::is_model_pattern(location) ? options.init_model_pattern

@@ -42,10 +42,11 @@ class CustomModel final : public Model {
                       "--slice-by, and read validation_labels and validation_slices in report.json",
                       Model::check_tables(metadata).message());
   }
-  std::unique_ptr<input::RunBuilder> make_run_builder(const pb::JobSpec& /*spec*/,
+  std::unique_ptr<input::RunBuilder> make_run_builder(const pb::JobSpec& spec,
                                                       const pb::Workload& workload) const override {
     return std::make_unique<ExamplesBuilder>(
-        make_empty_examples(workload.manifest().schema(), workload.model().field_count()));
+        make_empty_examples(workload.manifest().schema(), workload.model().field_count()),
+        find_dropped_features(spec, workload));
   }
   Result<std::unique_ptr<UnitTrainer>> make_trainer(
       const pb::JobSpec& spec, const pb::Workload& /*workload*/) const override {

@@ -173,6 +173,10 @@ void QualityAccumulator::add_message(const pb::Quality& message) {
   for (const pb::SliceQuality& slice : message.slices()) {
     add_messages(slice.labels(), resolution_.slice_bin_count, slices_[slice.value()]);
   }
+  moment_example_count_ += message.moment_example_count();
+  moments_.resize(std::max<size_t>(moments_.size(), message.moments_size()));
+  for (int index = 0; index < message.moments_size(); ++index)
+    moments_[index].add_message(message.moments(index));
 }
 
 pb::Quality QualityAccumulator::make_message() const {
@@ -184,6 +188,8 @@ pb::Quality QualityAccumulator::make_message() const {
     slice.set_value(value);
     for (const LabelAccumulator& label : labels) *slice.add_labels() = label.make_message();
   }
+  message.set_moment_example_count(moment_example_count_);
+  for (const LabelMoments& moments : moments_) *message.add_moments() = moments.make_message();
   return message;
 }
 

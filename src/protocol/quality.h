@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/label_moments.h"
 #include "protocol/quality.pb.h"
 
 // Measures predictions against labels in bounded memory. Every figure of every model comes from
@@ -103,6 +104,8 @@ class QualityAccumulator {
   uint64_t row_count_ = 0;
   Labels labels_;
   std::map<std::string, Labels> slices_;
+  std::vector<LabelMoments> moments_;  // These two come only from add_message.
+  uint64_t moment_example_count_ = 0;
 };
 
 // Adds to totals at kLoggedResolution.

@@ -12,7 +12,7 @@ struct QualityLimits {
   // The share of the warm-start model's gain over the constant that may be lost on --validation.
   double max_regression = 0.1;
   bool has_given_max_regression = false;
-  bool publishes_inconclusive = false;  // If uneven row weights keep the gate from judging.
+  bool publishes_inconclusive = false;  // If the gate can neither pass nor fail the model.
 };
 
 }  // namespace spotps::submit

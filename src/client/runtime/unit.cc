@@ -5,6 +5,7 @@
 
 #include "client/runtime/encoded_access.h"
 #include "client/runtime/unit_state.h"
+#include "client/runtime/validation_moments.h"
 #include "protocol/quality.h"
 
 namespace spotps {
@@ -90,6 +91,29 @@ std::vector<size_t> list_measured_units(const Unit& unit, const JobInfo& job) {
     }
   }
   return indexes;
+}
+
+// Completes the metrics of a unit that is being pushed. Its calls may have come in any order.
+Status finish_metrics(Unit& unit, client::UnitState& state) {
+  const uint64_t bad_row_count = state.metrics.bad_row_count + state.skipped_row_count;
+  if (state.prediction_loss_sum && !state.metrics.has_loss.value_or(state.metrics.loss_sum != 0)) {
+    RETURN_IF_ERROR(unit.set_loss(*state.prediction_loss_sum));
+  }
+  state.metrics.bad_row_count = bad_row_count;
+  state.metrics.encoded_quality = std::move(state.encoded_quality);
+  // If the model is unreadable, the servers have answered the pulls, with the new model.
+  if (unit.reads_init_model() &&
+      (state.has_undefined_score || !state.runtime->get_init_model()->is_readable())) {
+    state.metrics = {.has_loss = false};
+  }
+  if (unit.is_validation() && state.examples && state.metrics.has_loss != false) {
+    // Concatenated messages are parsed as one.
+    state.metrics.encoded_quality +=
+        client::measure_validation_moments(*state.examples, state.validation_predictions,
+                                           state.metrics)
+            .SerializeAsString();
+  }
+  return {};
 }
 
 }  // namespace
@@ -323,6 +347,10 @@ Status Unit::assign_if_absent(TableId table, std::span<const uint64_t> keys,
 
 Status Unit::set_metrics(const UnitMetrics& metrics) {
   RETURN_IF_ERROR(check_open(*state_));
+  if (reads_init_model() && !std::isfinite(metrics.loss_sum)) {
+    state_->has_undefined_score = true;
+    return {};
+  }
   if (!std::isfinite(metrics.loss_sum) || !std::isfinite(metrics.label_sum)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "loss_sum is {} and label_sum is {}; expected finite values",
@@ -370,6 +398,11 @@ Status Unit::set_predictions(std::span<const float> probabilities) {
                       "there are {} probabilities; expected {}, one for each label of each row",
                       probabilities.size(), examples.labels.size());
   }
+  if (reads_init_model() &&
+      std::ranges::any_of(probabilities, [](float value) { return std::isnan(value); })) {
+    state_->has_undefined_score = true;
+    return {};
+  }
   double loss_sum = 0;
   for (size_t index = 0; index < probabilities.size(); ++index) {
     const size_t row = index / examples.label_count;
@@ -386,7 +419,10 @@ Status Unit::set_predictions(std::span<const float> probabilities) {
   client::EncodedAccess::set_predictions(
       *this, [&](size_t index) { return probabilities[index]; }, examples.labels, examples.weights,
       examples.label_count);
-  return state_->metrics.has_loss == false ? set_loss(loss_sum) : Status();
+  state_->prediction_loss_sum = loss_sum;
+  if (is_validation())
+    state_->validation_predictions.assign(probabilities.begin(), probabilities.end());
+  return {};
 }
 
 Result<PushOutcome> Unit::push() {
@@ -396,6 +432,7 @@ Result<PushOutcome> Unit::push() {
 
 Result<PendingPush> Unit::start_push() {
   RETURN_IF_ERROR(check_open(*state_));
+  RETURN_IF_ERROR(finish_metrics(*this, *state_));
   client::UpdateBatch updates =
       std::exchange(state_->updates, client::UpdateBatch(state_->runtime->get_layout()));
   if (is_validation()) updates = client::UpdateBatch(state_->runtime->get_layout());
@@ -405,12 +442,6 @@ Result<PendingPush> Unit::start_push() {
     return slices.status();
   }
   state_->has_ended = true;
-  state_->metrics.bad_row_count += state_->skipped_row_count;
-  state_->metrics.encoded_quality = std::move(state_->encoded_quality);
-  // The servers have answered its pulls, with the new model.
-  if (reads_init_model() && !state_->runtime->get_init_model()->is_readable()) {
-    state_->metrics = {.has_loss = false};
-  }
   return PendingPush(std::make_shared<client::PushState>(client::PushState{
       state_->runtime,
       state_->runtime->start_push(get_attempt_id(), *std::move(slices), state_->metrics)}));

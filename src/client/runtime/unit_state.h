@@ -59,6 +59,10 @@ struct UnitState {
   uint64_t skipped_row_count = 0;             // The malformed rows among the unit's input.
   std::span<const std::string> slice_values;  // For each of examples, or empty.
   std::string encoded_quality;
+  std::optional<double> prediction_loss_sum;  // These two are set by Unit::set_predictions.
+  std::vector<float> validation_predictions;
+  // The program has computed NaN from --init-model, as from the zeros of a table that it lacks.
+  bool has_undefined_score = false;
   std::map<TableId, OccurrenceCounter> occurrence_counters;
 };
 

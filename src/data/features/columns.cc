@@ -186,6 +186,15 @@ std::vector<std::string> list_field_names(const pb::InputSchema& schema) {
   return names;
 }
 
+std::set<std::string> list_feature_fields(const pb::InputSchema& schema) {
+  std::set<std::string> names;
+  for (const Column& column : make_feature_columns(schema)) {
+    if (column.is_feature()) names.insert(convert_to_lowercase(column.name));
+  }
+  for (const pb::ColumnCross& cross : schema.crosses()) names.insert(describe_cross(cross));
+  return names;
+}
+
 absl::flat_hash_map<std::string, uint32_t> map_field_indexes(const pb::InputSchema& schema) {
   absl::flat_hash_map<std::string, uint32_t> indexes;
   for (const std::string& name : list_field_names(schema)) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -75,6 +76,10 @@ std::vector<std::string> list_field_names(const pb::InputSchema& schema);
 
 // Returns the index of each field, by its lowercase name.
 absl::flat_hash_map<std::string, uint32_t> map_field_indexes(const pb::InputSchema& schema);
+
+// Returns the lowercase names of the fields that have features: the feature columns and the
+// crosses.
+std::set<std::string> list_feature_fields(const pb::InputSchema& schema);
 
 // Returns the name of a cross's field: its columns in lowercase, sorted and joined by commas.
 std::string describe_cross(const pb::ColumnCross& cross);

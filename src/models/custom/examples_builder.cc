@@ -1,6 +1,7 @@
 #include "models/custom/examples_builder.h"
 
 #include "data/features/columns.h"
+#include "protocol/training_clocks.h"
 
 namespace spotps::models {
 namespace {
@@ -25,7 +26,45 @@ std::vector<FieldInfo> describe_fields(const pb::InputSchema& schema) {
   return fields;
 }
 
+void remove_fields(const std::vector<bool>& is_removed, Examples& examples) {
+  uint32_t kept_count = 0;
+  uint32_t offset = 0;
+  for (uint32_t& end_offset : examples.offsets) {
+    for (; offset < end_offset; ++offset) {
+      const uint32_t field = examples.fields[offset];
+      if (field < is_removed.size() && is_removed[field]) continue;
+      examples.keys[kept_count] = examples.keys[offset];
+      examples.values[kept_count] = examples.values[offset];
+      examples.fields[kept_count++] = field;
+    }
+    end_offset = kept_count;
+  }
+  examples.keys.resize(kept_count);
+  examples.values.resize(kept_count);
+  examples.fields.resize(kept_count);
+}
+
 }  // namespace
+
+std::optional<DroppedFeatures> find_dropped_features(const pb::JobSpec& spec,
+                                                     const pb::Workload& workload) {
+  if (!workload.has_validation_manifest()) return std::nullopt;
+  const pb::InputSchema& schema = workload.validation_manifest().schema();
+  const std::set<std::string> kept_names = data::list_feature_fields(workload.manifest().schema());
+  const auto indexes = data::map_field_indexes(workload.manifest().schema());
+  std::vector<bool> is_dropped;
+  for (const std::string& name : data::list_feature_fields(schema)) {
+    if (kept_names.contains(name) || !indexes.contains(name)) continue;
+    is_dropped.resize(indexes.size());
+    is_dropped[indexes.at(name)] = true;
+  }
+  if (is_dropped.empty()) return std::nullopt;
+  const uint64_t partition_count = spec.partition_count();
+  return DroppedFeatures{std::move(is_dropped),
+                         {protocol::get_training_clock_count(spec) * partition_count,
+                          protocol::get_first_init_model_clock(spec) * partition_count},
+                         std::make_shared<std::vector<FieldInfo>>(describe_fields(schema))};
+}
 
 Examples make_empty_examples(const pb::InputSchema& schema, uint32_t field_count) {
   return {.field_count = field_count,
@@ -63,7 +102,14 @@ Examples ExamplesBuilder::finish_examples() {
   return examples;
 }
 
-Result<input::PreparedRun> ExamplesBuilder::finish_run(input::UnitRange /*units*/) {
+Result<input::PreparedRun> ExamplesBuilder::finish_run(input::UnitRange units) {
+  if (dropped_features_) {
+    if (units.begin >= dropped_features_->other_validation_units.end) {
+      run_.examples.field_infos = dropped_features_->field_infos;
+    } else if (units.begin >= dropped_features_->other_validation_units.begin) {
+      remove_fields(dropped_features_->is_dropped, run_.examples);
+    }
+  }
   const auto run = std::make_shared<CustomRun>(
       CustomRun{finish_examples(), run_.bad_row_count, std::move(run_.slice_values)});
   const auto sum_sizes = [](const auto&... arrays) {

@@ -1,8 +1,12 @@
 #pragma once
 
+#include <optional>
+
 #include "data/manifest.pb.h"
 #include "input/run_builder.h"
 #include "models/training/key_indexer.h"
+#include "models/workload.pb.h"
+#include "protocol/job.pb.h"
 #include "spotps/examples.h"
 
 namespace spotps::models {
@@ -16,11 +20,25 @@ struct CustomRun {
 // Returns no rows, with the description of the input's labels and fields.
 Examples make_empty_examples(const pb::InputSchema& schema, uint32_t field_count);
 
+// Features of --init-model that its job drops. The validation rows have them, for the units that
+// score that model.
+struct DroppedFeatures {
+  std::vector<bool> is_dropped;  // By field index.
+  input::UnitRange other_validation_units;
+  std::shared_ptr<const std::vector<FieldInfo>> field_infos;  // With those features.
+};
+
+std::optional<DroppedFeatures> find_dropped_features(const pb::JobSpec& spec,
+                                                     const pb::Workload& workload);
+
 // The builder of a custom model, whose prepared runs are CustomRun. Batches must have fields.
 class ExamplesBuilder final : public input::RunBuilder {
  public:
   // Takes a result of make_empty_examples.
-  explicit ExamplesBuilder(Examples empty_examples) : empty_examples_(std::move(empty_examples)) {}
+  explicit ExamplesBuilder(Examples empty_examples,
+                           std::optional<DroppedFeatures> dropped_features = std::nullopt)
+      : empty_examples_(std::move(empty_examples)),
+        dropped_features_(std::move(dropped_features)) {}
 
   void start_run(uint64_t /*expected_entry_count*/) override { run_ = {empty_examples_}; }
   void append_batch(const data::ExampleBatch& batch) override;
@@ -31,6 +49,7 @@ class ExamplesBuilder final : public input::RunBuilder {
 
  private:
   Examples empty_examples_;
+  std::optional<DroppedFeatures> dropped_features_;
   CustomRun run_;
   KeyIndexer indexer_;
 };

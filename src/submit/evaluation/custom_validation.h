@@ -7,6 +7,8 @@
 #include "models/store/model.pb.h"
 #include "protocol/message_json.h"
 #include "protocol/status.pb.h"
+#include "submit/evaluation/label_check.h"
+#include "submit/evaluation/loss_comparison.h"
 
 namespace spotps::submit {
 
@@ -21,11 +23,29 @@ Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec);
 // the final model, so that needs is_requested unless the model's job has called set_predictions.
 void add_init_model_clocks(const pb::ModelMetadata& metadata, bool is_requested, pb::JobSpec& spec);
 
+// Gives the validation rows the features of the model of metadata that the job drops. Only the
+// units that score that model see them, which a resume may still add.
+Status add_dropped_features(const SubmitterOptions& options, const pb::ModelMetadata& metadata,
+                            pb::JobSpec& spec);
+
 // Records in a custom model whether its job has called set_predictions.
 void store_prediction_use(const pb::JobStatus& status, pb::ModelMetadata& metadata);
 
 // Returns the fields of describe_quality and `loss`; none if the workers have reported no loss.
 // Unless every unit has reported predictions, a loss of binary labels is taken to be the log-loss.
 protocol::Json describe_custom_quality(const pb::Workload& workload, const pb::UnitMetrics& totals);
+
+// Returns whether every unit of totals has reported predictions.
+bool has_predictions(const pb::UnitMetrics& totals);
+
+// Compares the losses of totals with the constant's, for each label. Without predictions, the
+// result has one element for the sum over the labels, or none for real labels. Requires a loss.
+std::vector<LossComparison> compare_custom_losses(const pb::Workload& workload,
+                                                  const pb::UnitMetrics& totals);
+
+// Returns the agreement of each label with the predictions of totals; none if they are incomplete.
+// That of a label with uneven weights, which cannot be capped, has no rows.
+std::vector<LabelAgreement> list_custom_agreements(const pb::Workload& workload,
+                                                   const pb::UnitMetrics& totals);
 
 }  // namespace spotps::submit

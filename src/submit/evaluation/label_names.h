@@ -28,6 +28,13 @@ class LabelNames {
 
   size_t get_count() const { return names_.size(); }
 
+  // Returns the names for a single figure that is the sum over the labels.
+  LabelNames merge_labels() const {
+    LabelNames merged = *this;
+    merged.names_.resize(1);
+    return merged;
+  }
+
   // Returns reason, with the label's name if there are several.
   std::string add_name(size_t index, const std::string& reason) const {
     if (reason.empty() || names_.size() == 1) return reason;

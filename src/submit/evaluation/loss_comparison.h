@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "models/workload.pb.h"
+#include "protocol/label_moments.h"
 
 namespace spotps::submit {
 
@@ -23,10 +24,43 @@ struct LossComparison {
   bool is_inconclusive() const;
 };
 
+// Returns the comparison of the sums of two losses, whose noise may be fully correlated. The second
+// loss is multiplied by second_factor.
+LossComparison add_comparisons(const LossComparison& first, const LossComparison& second,
+                               double second_factor);
+
+// How a model compares with --init-model on the same rows.
+struct Regression {
+  LossComparison change;
+  LossComparison limit;  // With what remains after --max-regression of that model's gain.
+};
+
+// For models whose losses are not paired by row. Takes each one's comparison with the constant. The
+// margins hold unless the two models deviate from the constant in opposite directions.
+Regression compare_unpaired_models(const LossComparison& model, const LossComparison& initial_model,
+                                   double max_regression);
+
+// All that the gate judges of one label's held-out rows, for any kind of model.
+struct HeldOutComparison {
+  LossComparison constant;
+  std::optional<Regression> regression = std::nullopt;
+
+  // Whether the rows show that the labels have a signal, of which --init-model has less.
+  bool supersedes_initial_model() const {
+    return regression && regression->change.is_significantly_better() &&
+           constant.is_significantly_better();
+  }
+};
+
 // Makes a paired comparison in one pass and in constant memory. See journal/quality-gate.md.
 class LossAccumulator {
  public:
-  explicit LossAccumulator(pb::ModelKind kind) : kind_(kind) {}
+  explicit LossAccumulator(pb::ModelKind kind);
+
+  // For binary labels that workers have scored. If they have reported only mean_loss, each row's
+  // log-odds are assumed to deviate much from the constant's.
+  explicit LossAccumulator(const protocol::LabelMoments& moments,
+                           std::optional<double> mean_loss = std::nullopt);
 
   // initial_prediction is that of the warm-start model, for every example or for none.
   void add_example(float prediction, float label, float weight,
@@ -44,35 +78,26 @@ class LossAccumulator {
   // The baseline has lost lost_share of the warm-start model's gain over the best constant.
   LossComparison compare_with_initial_model(double lost_share) const;
 
+  const protocol::LabelMoments& get_moments() const { return moments_; }
+
  private:
+  double compute_loss(double prediction, double label) const;
   double compute_click_dispersion() const;
 
-  struct WeightSums {
-    double count = 0;  // Of the weights that are not 0.
-    double sum = 0;
-    double square_sum = 0;
-  };
-
-  pb::ModelKind kind_;
-  WeightSums label_weights_[2];  // By binary label.
-  uint64_t row_count_ = 0;
-  double label_offset_ = 0;  // Subtracted from real labels, against cancellation.
-  double weight_sum_ = 0;
-  double max_weight_ = 0;
-  double loss_sum_ = 0;
-  double initial_loss_sum_ = 0;
-  double label_sum_ = 0;
+  bool has_real_labels_ = false;
+  bool has_row_losses_ = true;
+  // Against cancellation, real labels count from label_offset_, and their squares are subtracted
+  // from the losses.
+  double label_offset_ = 0;
   double squared_label_sum_ = 0;
-  // The sum of the outer products of weight * (1, label, loss term, initial loss term). Whatever
-  // the baseline, a row's difference of the two losses is a linear function of that vector.
-  static constexpr int kTermCount = 4;
-  double moments_[kTermCount][kTermCount] = {};
-  // The same for the sums of that vector over each cluster.
-  double cluster_moments_[kTermCount][kTermCount] = {};
-  double cluster_terms_[kTermCount] = {};
+  protocol::LabelMoments moments_;
+  // As moments_.products, for the sums over each cluster.
+  protocol::LabelMoments::Products cluster_products_ = {};
+  protocol::LabelMoments::Terms cluster_sums_ = {};
 };
 
-// Compares log-losses that are known only as means, with a conservative margin.
-LossComparison compare_mean_log_losses(uint64_t row_count, double loss, double constant_loss);
+// Compares a log-loss with the constant's if only the means are known. The rows count as equally
+// weighted.
+LossComparison compare_mean_loss(uint64_t row_count, double mean_label, double mean_loss);
 
 }  // namespace spotps::submit

@@ -83,6 +83,22 @@ Json describe_quality(const protocol::QualityAccumulator& quality, const pb::Inp
   return fields;
 }
 
+void describe_weighting(const protocol::LabelMoments& moments, const pb::InputSchema& schema,
+                        Json& fields) {
+  if (schema.weight_column().empty()) return;
+  const auto has_only_weight = [](const protocol::LabelMoments::WeightSums& sums, double weight) {
+    constexpr double kTolerance = 1e-6;  // Weights are float32.
+    return std::abs(sums.sum / weight - sums.count) <= kTolerance * sums.count &&
+           std::abs(sums.square_sum / (weight * weight) - sums.count) <= kTolerance * sums.count;
+  };
+  const auto& [negative_sums, positive_sums] = moments.label_weights;
+  const double rate = schema.negative_sampling_rate();
+  fields["is_weighted"] =
+      negative_sums.count + positive_sums.count < static_cast<double>(moments.row_count) ||
+      !has_only_weight(positive_sums, 1) ||
+      !has_only_weight(negative_sums, rate > 0 ? 1 / rate : 1);
+}
+
 Json add_name_prefix(const std::string& prefix, const Json& fields) {
   Json prefixed_fields = Json::object();
   for (const auto& [name, value] : fields.items()) prefixed_fields[prefix + name] = value;

@@ -91,6 +91,7 @@ bool QualityMetrics::has_weight() const {
 
 protocol::Json QualityMetrics::convert_to_json(const pb::InputSchema& schema) const {
   protocol::Json json = describe_quality(quality_, schema, has_real_labels_);
+  describe_weighting(losses_.front().get_moments(), schema, json);
   if (has_real_labels_)
     json["base_rmse"] = std::sqrt(losses_.front().compare_with_constant().baseline_loss);
   return json;

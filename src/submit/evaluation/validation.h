@@ -28,7 +28,7 @@ class QualityMetrics {
   // By label.
   const std::vector<LossAccumulator>& get_losses() const { return losses_; }
 
-  // As describe_quality. Requires has_weight().
+  // As describe_quality and describe_weighting. Requires has_weight().
   protocol::Json convert_to_json(const pb::InputSchema& schema = {}) const;
 
  private:

@@ -73,6 +73,8 @@ Result<pb::TableSpec> plan_table(const JobOptions& options, const Hyperparameter
   pb::TrainingSettings& training = *workload.mutable_training();
   training.set_factor_decay(parameters.factor_decay);
   training.set_cooldown_row_count(parameters.cooldown_row_count);
+  training.set_linear_learning_rate(parameters.learning_rate);
+  training.set_linear_initial_accumulator(parameters.initial_accumulator);
 
   pb::TableSpec table;
   table.set_name("weights");

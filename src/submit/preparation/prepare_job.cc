@@ -37,7 +37,9 @@ Status add_warm_start(const SubmitterOptions& options, pb::JobSpec& spec) {
   ASSIGN_OR_RETURN(pb::Workload workload, models::parse_workload(spec.workload()));
   models::include_libffm_fields(metadata.model_settings().field_count(), workload);
   spec.set_workload(workload.SerializeAsString());
-  return data::check_same_keys(metadata.input_schema(), models::get_model_schema(workload));
+  RETURN_IF_ERROR(
+      data::check_same_keys(metadata.input_schema(), models::get_model_schema(workload)));
+  return add_dropped_features(options, metadata, spec);
 }
 
 }  // namespace

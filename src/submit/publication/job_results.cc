@@ -104,6 +104,7 @@ class ResultWriter {
     RETURN_IF_ERROR(tables.status());
     pb::ModelMetadata metadata = make_model_metadata(job_, workload_, status.totals(), *tables);
     store_prediction_use(status, metadata);
+    store_unranked_labels(options_, job_.spec(), status, metadata);
     store_model_identity(options_.command_identity, job_.spec(), metadata);
     return metadata;
   }

@@ -80,7 +80,7 @@ def test_lr_adds_the_mean_of_a_pooled_lists_weights(linear_job):
 
 def test_dcn_takes_the_mean_of_a_pooled_lists_embeddings(tmp_path):
     data = Input(tmp_path)
-    job = FinishedJob(tmp_path / "out", *NETWORK, *data.arguments)
+    job = FinishedJob(tmp_path / "out", *NETWORK, *data.arguments, "--max-regression", "inf")
     assert len(read_export(job.model_directory, float)["embeddings"]) == 9 + 6
     model = spotps.load_model(job.model_directory)
     assert spotps.Predictor(model).predict(data.rows) == pytest.approx(

@@ -40,6 +40,8 @@ class Clicks:
         self.best_loss = compute_log_loss(probabilities, self.held_out["label"])
         self.arguments = [*SMALL_NETWORK, "--data", self.training_path, "--validation",
                           self.held_out_path, "--real-columns", "price", "--list-columns", "tags"]
+        if row_count <= 2000:  # So few rows teach the network less than logistic regression.
+            self.arguments += ["--max-regression", "inf"]
 
 
 def test_every_scorer_agrees_on_a_model_near_the_planted_one(tmp_path):

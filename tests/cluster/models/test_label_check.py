@@ -54,10 +54,7 @@ def test_ordinary_drift_is_published(tmp_path, warm_start, drift):
     FinishedJob(tmp_path / "out", *warm_start, "--data", write_csv(tmp_path / "night.csv", rows))
 
 
-@pytest.mark.parametrize("arguments", [[], pytest.param(
-    ["--learning-rate", 0.3], marks=pytest.mark.xfail(
-        strict=True, raises=AssertionError,
-        reason="journal/bugs/overfitted-model-rejects-sound-night.md"))])
+@pytest.mark.parametrize("arguments", [[], ["--learning-rate", 0.3]])
 def test_model_without_signal_does_not_reject_the_next_night(tmp_path, arguments):
     rows = draw_clicks(ROW_COUNT, 1)
     np.random.default_rng(4).shuffle(rows["label"])

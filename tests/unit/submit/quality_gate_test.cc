@@ -188,6 +188,88 @@ TEST(LabelAgreementTest, ContradictsOnlyUnrelatedOrOpposedLabels) {
   EXPECT_EQ(count_contradictions(-1, 1.5, 300), 100);
 }
 
+TEST(LabelAgreementTest, LacksAValueOnlyIfManyOfItsRowsArePredicted) {
+  const struct {
+    const char* name;
+    int row_count;
+    int click_count;
+    double negative_sampling_rate;
+    bool lacks_value;
+  } test_cases[] = {
+      {"no click", 5000, 0, 1, true},
+      {"only clicks", 500, 500, 1, true},
+      {"a few stray clicks", 50'000, 5, 1, true},
+      {"a tenth of the clicks", 50'000, 500, 1, false},
+      {"few rows", 500, 0, 1, false},
+      {"few sampled non-clicks", 500, 0, 0.01, true},
+  };
+  for (const auto& test_case : test_cases) {
+    LabelAgreement agreement(pb::MODEL_LR, test_case.negative_sampling_rate);
+    for (int row = 0; row < test_case.row_count; ++row) {
+      const bool is_click = row < test_case.click_count;
+      agreement.add_example(row % 2 == 0 ? 0.05F : 0.15F, is_click,
+                            is_click ? 1 : 1 / test_case.negative_sampling_rate);
+    }
+    EXPECT_EQ(agreement.lacks_predicted_value(), test_case.lacks_value) << test_case.name;
+  }
+}
+
+TEST(LossComparisonTest, MergedMomentsOfUnitsGiveTheComparisonOfTheirRows) {
+  std::mt19937_64 generator(1);
+  LossAccumulator losses(pb::MODEL_LR);
+  pb::Quality totals;
+  for (int unit = 0; unit < 10; ++unit) {
+    LossAccumulator unit_losses(pb::MODEL_LR);
+    for (int row = 0; row < 100; ++row) {
+      const float prediction = std::uniform_real_distribution(0.1F, 0.9F)(generator);
+      const float label = std::bernoulli_distribution(prediction)(generator);
+      const float weight = std::lognormal_distribution<float>(0, 2)(generator);
+      losses.add_example(prediction, label, weight);
+      unit_losses.add_example(prediction, label, weight);
+    }
+    pb::Quality message;
+    *message.add_moments() = unit_losses.get_moments().make_message();
+    protocol::add_logged_quality(message, totals);
+  }
+  protocol::LabelMoments moments;
+  moments.add_message(totals.moments(0));
+  const LossComparison expected = losses.compare_with_constant();
+  const LossComparison actual = LossAccumulator(moments).compare_with_constant();
+  EXPECT_EQ(actual.row_count, 1000U);
+  EXPECT_NEAR(actual.loss, expected.loss, 1e-12);
+  EXPECT_NEAR(actual.baseline_loss, expected.baseline_loss, 1e-12);
+  EXPECT_NEAR(actual.margin, expected.margin, 1e-12);
+  EXPECT_NEAR(actual.effective_row_count, expected.effective_row_count, 1e-9);
+  EXPECT_TRUE(actual.has_uneven_weights);
+}
+
+TEST(LossComparisonTest, TheMarginsWithoutPairsOrRowLossesCoverTheExactOnes) {
+  std::mt19937_64 generator(1);
+  const models::Model& model = models::get_model(pb::MODEL_LR);
+  for (const float bias : {0, -5}) {
+    LossAccumulator paired_losses(pb::MODEL_LR);
+    LossAccumulator initial_losses(pb::MODEL_LR);
+    for (int row = 0; row < 100'000; ++row) {
+      const float score = std::normal_distribution<float>()(generator);
+      const float initial_prediction = model.compute_prediction(score + bias);
+      const float label = std::bernoulli_distribution(initial_prediction)(generator);
+      paired_losses.add_example(model.compute_prediction(score / 2 + bias), label, 1,
+                                initial_prediction);
+      initial_losses.add_example(initial_prediction, label, 1);
+    }
+    const LossComparison paired = paired_losses.compare_with_initial_model(0.1);
+    const LossComparison initial = initial_losses.compare_with_constant();
+    const LossComparison unpaired =
+        compare_unpaired_models(paired_losses.compare_with_constant(), initial, 0.1).limit;
+    EXPECT_NEAR(unpaired.baseline_loss, paired.baseline_loss, 1e-12);
+    EXPECT_GE(unpaired.margin, paired.margin);
+    const LossComparison of_mean =
+        LossAccumulator(initial_losses.get_moments(), initial.loss).compare_with_constant();
+    EXPECT_GE(of_mean.margin, initial.margin);
+    EXPECT_LE(of_mean.margin, 3 * initial.margin);
+  }
+}
+
 TEST(QualityMetricsTest, AWeightCountsAsRepeatedRows) {
   QualityMetrics weighted_metrics(pb::MODEL_LR);
   QualityMetrics repeated_metrics(pb::MODEL_LR);

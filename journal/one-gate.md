@@ -1,0 +1,39 @@
+# One gate for built-in and custom models
+
+Release 0.5.0 judged a custom model by mean losses and an unweighted row count. Each fix of the built-in gate for weights, sampling and dropped columns was missing there.
+The built-in gate sized its samples for the first label, and passed a label that it could not judge.
+
+## What workers report
+
+The built-in gate needs only [sums over the rows](quality-gate.md): the moments of weight * (1, label, loss), and those of the weights by label. They are additive, so each validation unit of a custom job
+reports them for each label, in about 190 bytes. The same code then gives the margin, the effective row count and the third result.
+
+| Problem | Options | Chosen |
+|---|---|---|
+| Different units score the two models, so no one has both losses of a row | Log every row's loss; pair the units' sums, whose runs differ between the passes; combine the two margins against the constant | The last. It assumes that the models' deviations from the constant are uncorrelated, which overstates the noise of two sound models. |
+| A unit reports only its loss | Refuse it; estimate the variance from the units, of which there may be one; assume a deviation of the log-odds | The last, with a deviation of 2. `LossComparisonTest` shows 1 to 3 times the exact margin for scores that deviate by 1. |
+| A unit of 0.5.0 has no moments | | Its rows count as equally weighted. |
+| A worker cannot score `--init-model` | Publish with a warning, as before; `inconclusive` | The last. |
+
+A model above 1 GiB is [still not compared](bugs/large-custom-model-is-not-compared.md).
+
+## The check of the labels
+
+The slope of a label with one value is undefined, and that of a label with five clicks is noise. The check therefore also compares each value's weight with the predicted one. The limit of 32 is above
+the 20-fold fall of the click rate that `LabelAgreementTest` requires to pass. A fall of any size passes if the remaining rows show a slope.
+
+`--validation` usually comes from the same pipeline as `--data`, and then has the same fault. So it exempts a night only if the new model beats both the constant and `--init-model`, beyond noise. That left no remedy for the night
+after a model that had fitted noise, so [such a model now records it](bugs/overfitted-model-rejects-sound-night.md).
+
+No unit of a custom job scores training rows with `--init-model`. Its check uses the validation rows, through four more sums.
+
+## The comparison with logistic regression
+
+The planner's own held-out loss is of other rows than the network's, so their difference would have no usable margin. The gate instead repeats one trial of the search with the chosen rates, and pairs
+the two losses by row. A sample of 4 million features and 16,384 held-out rows can only accept a model; a rejection needs one of up to 16 million and 262,144.
+
+Without `--validation`, the network has trained on the held-out rows, and in time order they are the last ones. Both favour the network.
+
+A sound network may be 4% worse than `lr`, and many click logs offer less gain than that. So the allowance does not apply to a network with one prediction for all rows.
+
+The comparison also rejects networks that have had too few rows: on 500 and 2,000 rows, two networks of the tests were 4.1% and 6.6% worse than logistic regression, and kept under a fifth of its gain.
