@@ -94,7 +94,7 @@ Result<S3ListPage> fetch_list_page(const std::string& prefix, const std::string&
                                    const RetryPolicy& retry) {
   const Result<HttpResponse> response =
       send_s3_request(make_s3_list_target(prefix, continuation_token),
-                      {.max_body_size = kMaxListingBodySize, .retry = retry});
+                      {.max_body_size = kMaxListingBodySize, .expects_xml = true, .retry = retry});
   if (!response.ok()) return make_read_error(prefix, response.status());
   // A listing without matches has status 200. A gateway without a backend also answers 404.
   if (response->status_code == 404 &&
@@ -146,9 +146,8 @@ class S3MarkerLookup final : public MarkerLookup {
     if (directory.starts_with(listed_prefix_)) {
       return !select_names(objects_, directory, directory.size()).empty();
     }
-    const auto objects = list_first_page(directory);
-    if (objects.ok()) return !objects->empty();
-    if (objects.status().code() != ErrorCode::kPermissionDenied) return objects.status();
+    Result<bool> has_object = has_any_object(directory);
+    if (has_object.status().code() != ErrorCode::kPermissionDenied) return has_object;
     ASSIGN_OR_RETURN(const auto names, select_readable_names(directory, marker_file_names));
     return !names.empty();
   }
@@ -158,7 +157,7 @@ class S3MarkerLookup final : public MarkerLookup {
       const std::vector<std::string>& marker_file_names) override {
     const std::string url = directory + prefix;
     if (url.starts_with(listed_prefix_)) return select_names(objects_, url, directory.size());
-    const auto objects = prefix.empty() ? list_first_page(url) : list_s3_prefix(url, retry_);
+    const auto objects = list_s3_prefix(url, retry_);
     // A policy may allow listing only under the input's prefix.
     if (objects.status().code() == ErrorCode::kPermissionDenied) {
       return select_readable_names(directory, marker_file_names);
@@ -181,9 +180,13 @@ class S3MarkerLookup final : public MarkerLookup {
     return readable_names;
   }
 
-  Result<std::vector<FileInfo>> list_first_page(const std::string& url) const {
-    ASSIGN_OR_RETURN(S3ListPage page, fetch_list_page(url, "", retry_));
-    return std::move(page.files);
+  // A page may have no key although later ones have.
+  Result<bool> has_any_object(const std::string& prefix) const {
+    S3ListPage page;
+    do {
+      ASSIGN_OR_RETURN(page, fetch_list_page(prefix, page.continuation_token, retry_));
+    } while (page.files.empty() && !page.continuation_token.empty());
+    return !page.files.empty();
   }
 
   static std::vector<std::string> select_names(std::span<const FileInfo> objects,

@@ -1,5 +1,9 @@
 #include "object_store/table_formats.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -12,7 +16,10 @@ namespace spotps::object_store {
 namespace {
 
 constexpr const char* kDeltaLogDirectory = "_delta_log/";
+constexpr const char* kSparkLogDirectory = "_spark_metadata/";
 constexpr const char* kIcebergHintName = "version-hint.text";
+
+using FileNames = std::map<std::string, std::set<std::string>>;  // By directory.
 
 Status make_table_error(const std::string& directory, std::string_view format,
                         std::string_view marker, std::string_view listing_method) {
@@ -64,10 +71,58 @@ Status check_is_not_iceberg_root(const std::string& directory, MarkerLookup& mar
                           "SELECT file_path FROM table.files, if it has no delete files");
 }
 
-Status check_ancestors(std::string directory, MarkerLookup& markers,
-                       std::set<std::string>& checked_directories) {
+// Returns the names of the files that the log of Spark's streaming file sink has committed. Batch N
+// has the file N, or N.compact, which includes all earlier batches. Each lists JSON lines.
+Result<std::set<std::string>> read_spark_log(const std::string& log_directory,
+                                             const std::vector<std::string>& names) {
+  std::map<uint64_t, std::string, std::greater<>> names_by_batch;
+  for (const std::string& name : names) {
+    if (uint64_t batch = 0; absl::SimpleAtoi(absl::StripSuffix(name, ".compact"), &batch))
+      names_by_batch[batch] = name;
+  }
+  ASSIGN_OR_RETURN(const auto files, open_directory(log_directory));
+  std::set<std::string> committed_names;
+  for (const auto& [batch, name] : names_by_batch) {
+    ASSIGN_OR_RETURN(const std::string text, files->read_file(name));
+    for (const absl::string_view line : absl::StrSplit(text, '\n')) {
+      const auto entry = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+      const auto path = entry.find("path");
+      if (path == entry.end() || !path->is_string()) continue;
+      const auto& uri = path->get_ref<const std::string&>();
+      committed_names.insert(uri.substr(uri.rfind('/') + 1));
+    }
+    if (name.ends_with(".compact")) break;
+  }
+  return committed_names;
+}
+
+// A failed micro-batch leaves its files, and its repetition writes their rows under new names.
+Status check_spark_commits(const std::string& root, const FileNames& names_by_directory,
+                           MarkerLookup& markers) {
+  const std::string log_directory = root + kSparkLogDirectory;
+  ASSIGN_OR_RETURN(const auto log_names, markers.list_names(log_directory, "", {"0"}));
+  if (log_names.empty()) return {};
+  ASSIGN_OR_RETURN(const auto committed_names, read_spark_log(log_directory, log_names));
+  for (auto entry = names_by_directory.lower_bound(root);
+       entry != names_by_directory.end() && entry->first.starts_with(root); ++entry) {
+    for (const std::string& name : entry->second) {
+      // Spark writes only files with this prefix.
+      if (!name.starts_with("part-") || committed_names.contains(name)) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is the output of a Spark stream whose {} has not committed {}{}, so "
+                        "its rows may be duplicates. Remove the files of failed batches, or pass "
+                        "each committed file by name: DataFrame.inputFiles()",
+                        root, kSparkLogDirectory, entry->first, name);
+    }
+  }
+  return {};
+}
+
+Status check_ancestors(std::string directory, const FileNames& names_by_directory,
+                       MarkerLookup& markers, std::set<std::string>& checked_directories) {
   while (checked_directories.insert(directory).second) {
     RETURN_IF_ERROR(check_is_not_table_root(directory, markers));
+    RETURN_IF_ERROR(check_spark_commits(directory, names_by_directory, markers));
     directory.pop_back();
     const std::string name = directory.substr(directory.rfind('/') + 1);
     directory.resize(directory.size() - name.size());
@@ -153,14 +208,14 @@ std::string find_hidden_table_root(const std::string& location,
 
 Status check_files_are_not_in_tables(const std::vector<std::string>& locations,
                                      MarkerLookup& markers) {
-  std::map<std::string, std::set<std::string>> names_by_directory;
+  FileNames names_by_directory;
   for (const std::string& location : locations) {
     const size_t name_index = location.rfind('/') + 1;
     names_by_directory[location.substr(0, name_index)].insert(location.substr(name_index));
   }
   std::set<std::string> checked_directories;
   for (const auto& [directory, file_names] : names_by_directory) {
-    RETURN_IF_ERROR(check_ancestors(directory, markers, checked_directories));
+    RETURN_IF_ERROR(check_ancestors(directory, names_by_directory, markers, checked_directories));
     RETURN_IF_ERROR(check_is_not_hudi_partition(directory, markers));
     RETURN_IF_ERROR(check_databricks_commits(directory, file_names, markers));
   }

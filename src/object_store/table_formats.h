@@ -19,9 +19,8 @@ class MarkerLookup {
   virtual Result<bool> has_directory(const std::string& directory,
                                      const std::vector<std::string>& marker_file_names) = 0;
 
-  // Returns the names in directory that start with prefix; for an empty prefix, possibly only the
-  // first page of a listing. If directory may not be listed, returns those of marker_file_names
-  // that may be read.
+  // Returns the names in directory that start with prefix. If directory may not be listed, returns
+  // those of marker_file_names that may be read.
   virtual Result<std::vector<std::string>> list_names(
       const std::string& directory, const std::string& prefix,
       const std::vector<std::string>& marker_file_names) = 0;
@@ -34,8 +33,9 @@ std::string find_hidden_table_root(const std::string& location,
                                    absl::FunctionRef<bool(const std::string&)> is_denied);
 
 // Returns kInvalidArgument if one of the files, which are absolute paths or s3:// URLs, belongs to
-// a Delta Lake, Hudi or Iceberg table, or if Databricks has not committed it or has replaced it.
-// Such directories retain deleted and overwritten rows.
+// a Delta Lake, Hudi or Iceberg table, if Databricks has not committed it or has replaced it, or
+// if Spark's streaming file sink has not committed it. Such directories retain deleted and
+// overwritten rows.
 Status check_files_are_not_in_tables(const std::vector<std::string>& locations,
                                      MarkerLookup& markers);
 

@@ -220,6 +220,10 @@ class StorageHandler(BaseHTTPRequestHandler):
 
     def send_listing(self, bucket_path, query):
         previous_path = query.get("continuation-token", "")
+        if self.fault == "empty_first_page" and not previous_path:
+            self.send_body(200, b"<ListBucketResult><IsTruncated>true</IsTruncated>"
+                           b"<NextContinuationToken>/</NextContinuationToken></ListBucketResult>")
+            return
         paths = [path for path in sorted(self.server.objects) if path > previous_path
                  and path.startswith(bucket_path + query.get("prefix", ""))]
         body = f"<IsTruncated>{str(len(paths) > KEYS_PER_PAGE).lower()}</IsTruncated>"

@@ -81,3 +81,36 @@ def test_patterns_select_partitions(write_files, pattern, expected_keys):
     root = write_files({name: f"1 {key}:1\n" for key, name in enumerate(names, 1)})
     keys = [key for examples in spotps.read_examples(f"{root}/{pattern}") for key in examples.keys]
     assert keys == expected_keys
+
+
+@pytest.mark.parametrize("expected_text, markers", [
+    ("Delta Lake", ["_delta_log/00007.json"]), ("Hudi", [".hoodie/hoodie.properties"]),
+    ("Iceberg", ["metadata/1.crc", "metadata/2.crc", "metadata/3.metadata.json"])])
+def test_a_table_is_found_after_an_empty_listing_page(storage, tmp_path, expected_text, markers):
+    for name in [*markers, "data/day=1/part"]:
+        storage.put_object(f"/bucket/table/{name}", ROW.encode())
+    storage.select_request_fault = lambda request: "empty_first_page"
+    assert expected_text in run_convert(tmp_path, "s3://bucket/table/data/day=1/")
+
+
+@pytest.mark.parametrize("fault", [(200, "InternalError"), (200, None)], ids=["error", "no_xml"])
+def test_a_listing_with_status_200_and_no_result_is_retried(storage, tmp_path, fault):
+    storage.put_object("/bucket/logs/part", 2 * ROW.encode())
+    faults = [fault]
+    storage.select_request_fault = \
+        lambda request: faults.pop() if faults and "list-type" in request.path else None
+    assert "wrote 2 rows" in run_convert(tmp_path, "s3://bucket/logs/")
+    assert not faults
+
+
+def test_a_file_that_a_spark_stream_has_not_committed_is_refused(write_files, tmp_path):
+    def format_batch(name):
+        return "v1\n" + json.dumps({"path": f"s3a://bucket/stream/day=1/{name}", "action": "add"})
+
+    root = write_files({"stream/_spark_metadata/9.compact": format_batch("part-a"),
+                        "stream/_spark_metadata/10": format_batch("part-b"),
+                        "stream/day=1/part-a": ROW, "stream/day=1/part-b": ROW})
+    assert "wrote 2 rows" in run_convert(tmp_path, f"{root}/stream")
+    write_files({"stream/day=1/part-c": ROW})
+    for location in [f"{root}/stream", f"{root}/stream/day=1/"]:
+        assert f"has not committed {root}/stream/day=1/part-c" in run_convert(tmp_path, location)
