@@ -87,7 +87,7 @@ Others read the changes from c89272b to 3021573:
 | `test_duration_has_one_key_in_files_with_different_units`, an expected failure | Compares under one model | Narrower. Another test requires the refusal of separate conversions. |
 | The test for libstdc++ 11, an expected failure | Checks the bundled package | Narrower: the wheel is what failed. |
 | `test_gradients_can_be_deep_copied` | Some elements are nonzero, and all are unchanged | One reviewer found it stricter, and one weaker. |
-| `test_predict_sorts_an_expanded_pattern` | The opposite expectation | [The user's decision](bugs/predict-reorders-named-files.md) |
+| `test_predict_sorts_an_expanded_pattern` | The opposite expectation | [A planning decision](bugs/predict-reorders-named-files.md), since replaced by a refusal |
 | The checker's changed object; the sealed job without validation; servers on unmounted disks | An earlier change; the copy is deleted too; a wait for their start | As strict |
 
 Others read the changes from 6a26d0f to 50f9e9c:

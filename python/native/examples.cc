@@ -48,11 +48,15 @@ class InputReader {
     const pb::ModelMetadata& model = stored_model != nullptr
                                          ? stored_model->get_metadata()
                                          : pb::ModelMetadata::default_instance();
-    schema.set_has_real_labels(!has_labels && models::find_label_type(model) == pb::LABEL_REAL);
+    schema.set_has_real_labels(!has_labels && (stored_model == nullptr ||
+                                               models::find_label_type(model) == pb::LABEL_REAL));
+    pb::InputSchema model_schema = model.input_schema();
+    if (has_labels) RETURN_IF_ERROR(models::check_evaluation_rate(model_schema, schema));
+    model_schema.clear_validation_negative_sampling_rate();
     auto temporary_directory = std::make_unique<base::TemporaryDirectory>();
     const auto make_manifest = [&](pb::LabelType label_type) -> Result<pb::Manifest> {
       Result<pb::Manifest> manifest =
-          models::make_model_manifest(model.input_schema(),
+          models::make_model_manifest(model_schema,
                                       {.locations = locations,
                                        .schema = schema,
                                        .label_type = label_type,

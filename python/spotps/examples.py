@@ -154,18 +154,23 @@ def read_examples(data: Locations, model: Model | None = None, *, row_count: int
                   real_columns: Names = (), list_columns: Names = (), list_separator: str = "",
                   crosses: Sequence[Names] = (), unlabeled: bool = False, quoting: str = "",
                   multiline_rows: bool = False,
-                  plain_directories: bool = False) -> Iterator[Examples]:
+                  plain_directories: bool = False,
+                  negative_sampling_rate: float | None = None) -> Iterator[Examples]:
     """Yields the rows of data in order, about row_count at a time. data is as `--data`.
 
     With model, the columns are read as in its training. If has_labels is false, the label column
     may be absent, and labels is unspecified. The other arguments are the input options of
-    `spotps predict`; names are a sequence, or one string with commas.
+    `spotps predict`; names are a sequence, or one string with commas. Labeled rows require
+    negative_sampling_rate if the model's job had a `--validation-negative-sampling-rate`.
     """
+    if negative_sampling_rate is not None and not 1e-6 <= negative_sampling_rate <= 1:
+        raise ValueError(f"negative_sampling_rate is {negative_sampling_rate}; expected 1e-6 to 1")
     if quoting not in ("", "double", "backslash", "r", "none"):
         raise ValueError(f"quoting is {quoting!r}; expected 'double', 'backslash', 'r' or 'none'")
     schema = {
         "quoting": f"QUOTING_{quoting.upper() or 'DETECT'}", "multiline_rows": multiline_rows,
         "has_plain_directories": plain_directories,
+        "negative_sampling_rate": float(negative_sampling_rate or 0),
         "label_column": ",".join(list_names(label_column)), "weight_column": weight_column,
         "headerless_columns": list_names(columns), "selected_columns": list_names(feature_columns),
         "ignored_columns": list_names(ignore_columns),

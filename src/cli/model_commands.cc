@@ -12,6 +12,8 @@
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/store/model_scorer.h"
+#include "object_store/byte_source.h"
+#include "object_store/name_order.h"
 #include "submit/evaluation/validation.h"
 
 namespace spotps::cli {
@@ -39,19 +41,18 @@ void add_model_option(CLI::App& command, std::string& model_directory) {
 using ScoreFunction = absl::FunctionRef<Status(const pb::ModelMetadata&, const models::ModelScorer&,
                                                const pb::Manifest&)>;
 
-// Held-out rows may or may not have been sampled like those of --validation.
-Status check_evaluation_rate(const pb::InputSchema& model_schema,
-                             const pb::InputSchema& given_schema) {
-  if (given_schema.negative_sampling_rate() != 0) return {};
-  for (const pb::InputSchema* schema : {&given_schema, &model_schema}) {
-    const double rate = schema->validation_negative_sampling_rate();
-    if (rate == 0 || rate == 1) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{}--validation-negative-sampling-rate {} does not apply to --data; pass its "
-                      "--negative-sampling-rate, which is 1 if it has all non-clicks",
-                      schema == &model_schema ? "the model's " : "", rate);
-  }
-  return {};
+// Only kept columns can pair a prediction with its row if the two orders differ.
+Status check_prediction_order(const data::InputOptions& input) {
+  const std::vector<std::string>& locations = input.locations;
+  const auto next = std::ranges::is_sorted_until(locations, object_store::precedes_in_name_order);
+  if (!input.kept_columns.empty() || next == locations.end() || !std::ranges::is_sorted(locations))
+    return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "--data lists {} before {}, as a shell expands a pattern, but a pattern is read "
+      "in name order. Quote the pattern to get the predictions in name order, or pass "
+      "--keep-columns",
+      object_store::redact_location(next[-1]), object_store::redact_location(*next));
 }
 
 Status score_files(const ScoringOptions& options, ScoreFunction score_rows) {
@@ -69,7 +70,7 @@ Status score_files(const ScoringOptions& options, ScoreFunction score_rows) {
         metadata, [&](uint64_t key) { return scorer.has_key(key); }, input.schema));
   } else {
     input.label_type = kind.get_label_type();
-    RETURN_IF_ERROR(check_evaluation_rate(metadata.input_schema(), input.schema));
+    RETURN_IF_ERROR(models::check_evaluation_rate(metadata.input_schema(), input.schema));
   }
   const Result<pb::Manifest> manifest = models::make_model_manifest(
       metadata.input_schema(), input, temporary_directory.get_scratch_path());
@@ -143,7 +144,8 @@ void add_predict_command(CLI::App& app) {
   add_kept_columns_option(command, options->input, "Print these columns before each prediction");
   const auto fleet = std::make_shared<FleetPredictionOptions>();
   add_fleet_prediction_options(command, *fleet);
-  set_command_action(command, [options, fleet] {
+  set_command_action(command, [options, fleet]() -> Status {
+    RETURN_IF_ERROR(check_prediction_order(options->input));
     return fleet->has_output() ? predict_on_fleet(options->model_directory, options->input, *fleet)
                                : score_input(*options, print_predictions);
   });

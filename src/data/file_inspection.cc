@@ -287,9 +287,11 @@ Status apply_binary_schemas(std::vector<Candidate>& candidates, const pb::InputS
     Status status = first_schema == nullptr ? apply_binary_schema(schema, given_schema, options)
                                             : check_same_conversion(*first_schema, schema);
     if (first_schema == nullptr) first_schema = &schema;
-    if (&schema == first_schema && options.model_schema && options.merges_binary_types) {
-      inherit_optional_columns(*options.model_schema, schema);
-      inherit_optional_columns(*options.model_schema, options.schema);
+    if (status.ok() && (&schema == first_schema || options.merges_binary_types))
+      status = check_converted_file(schema, inherited_schema, given_schema, options);
+    if (&schema == first_schema && options.merges_binary_types) {
+      inherit_optional_columns(inherited_schema, schema);
+      inherit_optional_columns(inherited_schema, options.schema);
     }
     if (status.ok() && !options.is_scoring && options.merges_binary_types) {
       if (&schema == first_schema)
@@ -429,8 +431,10 @@ void resolve_sampled_quotes(const std::vector<Candidate>& candidates, pb::InputS
   schema.set_sampled_quotes(has_both ? pb::QUOTES_ENCLOSING : *quotes.rbegin());
 }
 
-Status resolve_schema(const std::vector<Candidate>& candidates, InputOptions& options) {
+Status resolve_schema(const std::vector<Candidate>& candidates, const pb::InputSchema& given_schema,
+                      InputOptions& options) {
   resolve_sampled_quotes(candidates, options.schema);
+  if (options.schema.format() != pb::FORMAT_CSV) options.schema.clear_has_explicit_lists();
   std::vector<TableHeader> headers;
   for (const Candidate* candidate : select_distinct_layouts(candidates)) {
     const pb::TextLayout& layout = candidate->header.layout;
@@ -438,6 +442,7 @@ Status resolve_schema(const std::vector<Candidate>& candidates, InputOptions& op
     headers.push_back({candidate->header.location, layout});
   }
   if (options.schema.format() == pb::FORMAT_LIBSVM) return {};
+  RETURN_IF_ERROR(check_scoring_options(headers, given_schema, options));
   RETURN_IF_ERROR(resolve_columns(
       headers, [&] { return sample_cells(candidates, options); }, options));
   return check_empty_columns(find_empty_columns(candidates), options);
@@ -478,9 +483,14 @@ pb::InputSchema add_detected_separator(const std::vector<Candidate>& candidates,
   return schema;
 }
 
-Status apply_kept_columns(const std::vector<Candidate>& candidates, InputOptions& options) {
+void store_kept_columns(InputOptions& options) {
   options.schema.mutable_kept_columns()->Assign(options.kept_columns.begin(),
                                                 options.kept_columns.end());
+}
+
+// A binary file's schema may have replaced the kept columns.
+Status apply_kept_columns(const std::vector<Candidate>& candidates, InputOptions& options) {
+  store_kept_columns(options);
   if (options.kept_columns.empty()) return {};
   for (const Candidate& candidate : candidates) {
     const pb::InputFile& file = candidate.result.file;
@@ -500,12 +510,13 @@ Status apply_kept_columns(const std::vector<Candidate>& candidates, InputOptions
 Result<std::vector<Candidate>> resolve_candidates(InputOptions& options) {
   const pb::InputSchema given_schema = options.schema;
   RETURN_IF_ERROR(apply_model_schema(options));
+  store_kept_columns(options);  // They decide which Parquet partitions are columns.
   ASSIGN_OR_RETURN(std::vector<Candidate> candidates, list_candidates(options));
   RETURN_IF_ERROR(inspect_candidates(candidates, given_schema.format(), options));
   RETURN_IF_ERROR(check_table_roots(options.schema, candidates));
   RETURN_IF_ERROR(apply_binary_schemas(candidates, given_schema, options));
   RETURN_IF_ERROR(check_sampling_rate_is_given(options));
-  RETURN_IF_ERROR(resolve_schema(candidates, options));
+  RETURN_IF_ERROR(resolve_schema(candidates, given_schema, options));
   if (options.model_schema && options.label_type != pb::LABEL_IGNORED)
     RETURN_IF_ERROR(check_same_labels(*options.model_schema, options.schema));
   RETURN_IF_ERROR(apply_kept_columns(candidates, options));

@@ -30,8 +30,9 @@ class EmptyFileReader final : public FileReader {
 Status check_columns(const pb::Manifest& manifest, const TextHeader& header) {
   const pb::InputSchema& schema = manifest.schema();
   if (header.is_empty || schema.format() == pb::FORMAT_LIBSVM) return {};
-  RETURN_IF_ERROR(find_kept_columns(schema, header.layout).status());
-  if (!schema.weight_column().empty() &&
+  if (const Status status = find_kept_columns(schema, header.layout).status(); !status.ok())
+    return make_error(status.code(), "{}: {}", header.location, status.message());
+  if (manifest.label_type() != pb::LABEL_IGNORED && !schema.weight_column().empty() &&
       !NameSet(header.layout.column_names()).contains(schema.weight_column())) {
     return make_error(ErrorCode::kInvalidArgument, "{}: the weight column {} is missing",
                       header.location, quote_text(schema.weight_column()));

@@ -6,6 +6,7 @@
 
 #include "base/file_system.h"
 #include "base/hash.h"
+#include "data/features/column_inheritance.h"
 #include "data/features/columns.h"
 #include "data/parallel_scan.h"
 
@@ -30,15 +31,6 @@ Result<FieldChecksums> scan_checksums(const InputOptions& options,
   const Status status =
       scan_chunks(manifest, base::get_cpu_count(), scan_chunk, {.includes_fields = true}).status();
   return status.ok() ? Result<FieldChecksums>(totals) : status;
-}
-
-pb::ColumnProfile& find_or_add_profile(const std::string& name, pb::InputSchema& schema) {
-  for (pb::ColumnProfile& profile : *schema.mutable_profiles()) {
-    if (profile.name() == name) return profile;
-  }
-  pb::ColumnProfile& profile = *schema.add_profiles();
-  profile.set_name(name);
-  return profile;
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "data/binary/binary_format.h"
 #include "data/binary/block_codec.h"
 #include "data/features/columns.h"
+#include "data/features/converted_roles.h"
 #include "data/features/kept_cells.h"
 #include "data/text/tokens.h"
 
@@ -106,13 +107,23 @@ std::vector<uint32_t> map_stored_fields(const pb::InputSchema& file_schema,
   return indexes;
 }
 
+// The features of a batch without its dropped fields.
+struct FilteredFeatures {
+  std::vector<uint32_t> row_offsets = {0};
+  std::vector<uint64_t> keys;
+  std::vector<float> values;
+  std::vector<uint32_t> fields;
+};
+
 class BinaryReader final : public FileReader {
  public:
   BinaryReader(OpenFile file, pb::BinaryFooter footer, std::vector<size_t> kept_indexes)
       : file_(std::move(file)),
         footer_(std::move(footer)),
-        decoder_(std::max(footer_.version(), 1U), file_.options, std::move(kept_indexes),
-                 count_labels(footer_.schema())) {
+        is_dropped_field_(find_dropped_fields(footer_.schema(), file_.manifest.schema())),
+        decoder_(std::max(footer_.version(), 1U),
+                 {.includes_fields = file_.options.includes_fields || !is_dropped_field_.empty()},
+                 std::move(kept_indexes), count_labels(footer_.schema())) {
     if (file_.options.includes_fields)
       field_indexes_ = map_stored_fields(footer_.schema(), file_.manifest.schema());
   }
@@ -190,6 +201,33 @@ class BinaryReader final : public FileReader {
     return std::ranges::upper_bound(batch.row_offsets, key_index) - batch.row_offsets.begin() - 1;
   }
 
+  Status remove_dropped_fields(ExampleBatch& batch) {
+    if (is_dropped_field_.empty() || batch.get_row_count() == 0) return {};
+    if (batch.fields.size() != batch.keys.size()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "{} has a feature that the model has dropped, and no field indexes; convert "
+          "it again with `spotps convert --model`",
+          file_.get_redacted_location());
+    }
+    filtered_ = {};
+    for (size_t row = 0; row < batch.get_row_count(); ++row) {
+      for (size_t index = batch.row_offsets[row]; index < batch.row_offsets[row + 1]; ++index) {
+        const uint32_t field_index = batch.fields[index];
+        if (field_index < is_dropped_field_.size() && is_dropped_field_[field_index]) continue;
+        filtered_.keys.push_back(batch.keys[index]);
+        if (!batch.values.empty()) filtered_.values.push_back(batch.values[index]);
+        if (file_.options.includes_fields) filtered_.fields.push_back(field_index);
+      }
+      filtered_.row_offsets.push_back(filtered_.keys.size());
+    }
+    batch.row_offsets = filtered_.row_offsets;
+    batch.keys = filtered_.keys;
+    batch.values = filtered_.values;
+    batch.fields = filtered_.fields;
+    return {};
+  }
+
   void renumber_fields(ExampleBatch& batch) {
     if (field_indexes_.empty()) return;
     fields_.clear();
@@ -264,6 +302,7 @@ class BinaryReader final : public FileReader {
     batch.labels = labels_;
     const bool has_all_labels = file_.manifest.label_type() != pb::LABEL_IGNORED;
     batch.all_labels = std::span(all_labels_).first(has_all_labels ? batch.all_labels.size() : 0);
+    RETURN_IF_ERROR(remove_dropped_fields(batch));
     renumber_fields(batch);
     RETURN_IF_ERROR(callback(batch));
     return end - begin;
@@ -317,6 +356,7 @@ class BinaryReader final : public FileReader {
 
   const OpenFile file_;
   pb::BinaryFooter footer_;
+  const std::vector<bool> is_dropped_field_;  // From find_dropped_fields.
   pb::BinaryIndex page_;
   std::string buffer_;
   uint64_t buffer_offset_ = 0;
@@ -327,6 +367,7 @@ class BinaryReader final : public FileReader {
   std::vector<float> all_labels_;
   std::vector<uint32_t> field_indexes_;  // From map_stored_fields.
   std::vector<uint32_t> fields_;
+  FilteredFeatures filtered_;
 };
 
 }  // namespace

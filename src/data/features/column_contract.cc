@@ -77,6 +77,41 @@ void add_list_separators(const ColumnSample& sample, pb::ColumnProfile& profile)
   }
 }
 
+// Returns the customary separators that no element of a list in text contains, or "" unless some
+// cell is split.
+std::string find_absent_separators(const Column& column, const pb::InputSchema& schema,
+                                   const ColumnSample& sample) {
+  const char list_separator = get_list_separator(schema);
+  std::string separators(kCustomarySeparators);
+  bool has_split_cell = false;
+  const auto visit_element = [&](std::string_view element) {
+    element = trim_blanks(element);
+    std::erase_if(separators,
+                  [&](char separator) { return element.find(separator) != element.npos; });
+    return Status();
+  };
+  for (const std::string& cell : sample.cells) {
+    has_split_cell |= is_split_list(column, cell, list_separator);
+    // Reading the rows reports a malformed cell.
+    static_cast<void>(split_list(cell, list_separator, schema.reading_version(), visit_element));
+  }
+  return has_split_cell ? separators : "";
+}
+
+// A night whose text shows no list syntax keeps what is known of it, unless it contradicts that.
+void inherit_list_separators(const pb::ColumnProfile& previous_profile, const ColumnSample& sample,
+                             pb::InputSchema& schema) {
+  std::string separators = previous_profile.absent_separators();
+  if (separators.empty()) separators = previous_profile.unused_separators();
+  std::erase_if(separators, [&](char separator) {
+    return absl::c_any_of(
+        sample.cells, [&](const std::string& cell) { return absl::StrContains(cell, separator); });
+  });
+  if (separators.empty() || sample.is_list()) return;
+  pb::ColumnProfile& profile = find_or_add_profile(previous_profile.name(), schema);
+  if (profile.absent_separators().empty()) profile.set_absent_separators(separators);
+}
+
 // Whether the encoders give other features to some cell. A malformed cell has none.
 bool have_other_keys(const FeatureEncoder& encoder, const FeatureEncoder& other_encoder,
                      size_t column_index, std::span<const std::string> cells) {
@@ -105,7 +140,7 @@ Status check_sampled_cell(const Column& column, char list_separator, StoredKind 
 // "video games" is one element only if another of the file's cells shows its list syntax.
 Status check_joined_cells(Column column, const pb::ColumnProfile& profile, char list_separator,
                           std::span<const std::string> cells) {
-  column.unused_separators = profile.contained_separators();
+  column.unused_separators = profile.contained_separators() + profile.absent_separators();
   Status status;
   for (const std::string& cell : cells) {
     if (is_split_list(column, cell, list_separator)) return {};
@@ -122,7 +157,8 @@ Status check_joined_lists(const pb::InputSchema& schema, const TableSample& samp
   for (const pb::ColumnProfile& profile : schema.profiles()) {
     const auto entry = sample.find(convert_to_lowercase(profile.name()));
     const std::optional<size_t> index = encoder.find_column(profile.name());
-    if (entry == sample.end() || !index || profile.contained_separators().empty()) continue;
+    if (entry == sample.end() || !index) continue;
+    if (profile.contained_separators().empty() && profile.absent_separators().empty()) continue;
     entry->second.visit_files([&](const SampledFile& file, std::span<const std::string> cells) {
       if (!error.ok() || file.kind != StoredKind::kScalar) return;
       const Status status = check_joined_cells(encoder.get_columns()[*index], profile,
@@ -190,6 +226,8 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
         if (bit_count > kFloatBitCount) profile.set_integer_bit_count(bit_count);
       }
       add_list_separators(entry->second, profile);
+      if (column.is_list && !entry->second.is_list())
+        profile.set_absent_separators(find_absent_separators(column, schema, entry->second));
     }
     if (profile.ByteSizeLong() == 0) continue;
     profile.set_name(column.name);
@@ -197,6 +235,9 @@ void update_column_profiles(const TableSample& sample, pb::InputSchema& schema) 
   }
   for (pb::ColumnProfile profile : previous_schema.profiles()) {
     const auto entry = sample.find(convert_to_lowercase(profile.name()));
+    inherit_list_separators(profile, entry == sample.end() ? ColumnSample() : entry->second,
+                            schema);
+    profile.clear_absent_separators();
     // Only values replace what is known of the numbers. The model keeps its earlier keys anyway.
     if (entry != sample.end() && !entry->second.cells.empty()) {
       if (!profile.has_version_2_keys() && !profile.has_version_3_keys()) continue;

@@ -15,7 +15,7 @@ namespace spotps::data {
 Status check_column_profiles(const pb::InputSchema& schema, const TableSample& sample);
 
 // The part of check_column_profiles that no check of a single row repeats: fails if a file has
-// text for a stored list that may be one element or several, and no cell that is split.
+// text for a list that may be one element or several, and no cell that is split.
 Status check_joined_lists(const pb::InputSchema& schema, const TableSample& sample);
 
 // Replaces the profiles of a resolved schema with those of sample.

@@ -6,14 +6,6 @@
 #include "data/text/tokens.h"
 
 namespace spotps::data {
-namespace {
-
-void freeze_field_indexes(pb::InputSchema& schema) {
-  const std::vector<std::string> field_names = list_field_names(schema);
-  schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());
-}
-
-}  // namespace
 
 bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& schema) {
   if (source_schema.format() != pb::FORMAT_CSV || schema.format() != pb::FORMAT_CSV ||
@@ -72,13 +64,19 @@ void inherit_optional_columns(const pb::InputSchema& model_schema, pb::InputSche
   schema.mutable_optional_columns()->MergeFrom(optional_names);
 }
 
+pb::ColumnProfile& find_or_add_profile(const std::string& name, pb::InputSchema& schema) {
+  for (pb::ColumnProfile& profile : *schema.mutable_profiles()) {
+    if (equals_ignoring_case(profile.name(), name)) return profile;
+  }
+  pb::ColumnProfile& profile = *schema.add_profiles();
+  profile.set_name(name);
+  return profile;
+}
+
 void merge_column_profile(const pb::ColumnProfile& source_profile, pb::InputSchema& schema) {
-  auto& profiles = *schema.mutable_profiles();
-  const auto entry = std::ranges::find_if(profiles, [&](const pb::ColumnProfile& profile) {
-    return convert_to_lowercase(profile.name()) == convert_to_lowercase(source_profile.name());
-  });
-  pb::ColumnProfile& profile = entry == profiles.end() ? *profiles.Add() : *entry;
-  if (profile.name().empty()) profile.set_name(source_profile.name());
+  pb::ColumnProfile& profile = find_or_add_profile(source_profile.name(), schema);
+  if (profile.absent_separators().empty())
+    profile.set_absent_separators(source_profile.absent_separators());
   if (source_profile.has_version_2_keys()) profile.set_has_version_2_keys(true);
   if (source_profile.has_version_3_keys()) profile.set_has_version_3_keys(true);
   if (source_profile.has_float_texts()) profile.set_has_float_texts(true);

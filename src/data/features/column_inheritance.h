@@ -13,6 +13,8 @@ bool add_missing_columns(const pb::InputSchema& source_schema, pb::InputSchema& 
 // Makes the optional columns of model_schema optional in schema, which keeps its field indexes.
 void inherit_optional_columns(const pb::InputSchema& model_schema, pb::InputSchema& schema);
 
+pb::ColumnProfile& find_or_add_profile(const std::string& name, pb::InputSchema& schema);
+
 // Adds what source_profile says about its column to the profile of that column in schema.
 void merge_column_profile(const pb::ColumnProfile& source_profile, pb::InputSchema& schema);
 

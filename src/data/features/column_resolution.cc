@@ -5,6 +5,8 @@
 #include <absl/strings/str_join.h>
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "data/features/column_alphabet.h"
 #include "data/features/column_contract.h"
 #include "data/features/column_selection.h"
@@ -95,6 +97,45 @@ bool is_partition_column(std::span<const TableHeader> headers, const std::string
   });
 }
 
+Status check_weight_column(const TableHeader& header, const pb::InputSchema& schema) {
+  const std::string& name = schema.weight_column();
+  if (name.empty()) return {};
+  if (equals_ignoring_case(name, schema.label_column()) ||
+      NameSet(schema.further_label_columns()).contains(name)) {
+    return make_column_error(
+        header, fmt::format("--weight-column names {}, which is the label", quote_text(name)));
+  }
+  if (NameSet(header.layout.column_names()).contains(name)) return {};
+  return make_header_error(header,
+                           fmt::format("the weight column {} is missing", quote_text(name)));
+}
+
+auto list_column_options(const pb::InputSchema& schema) {
+  return std::array{std::pair("--feature-columns", &schema.selected_columns()),
+                    std::pair("--accept-column-changes", &schema.changed_columns()),
+                    std::pair("--ignore-columns", &schema.ignored_columns()),
+                    std::pair("--list-columns", &schema.list_columns()),
+                    std::pair("--categorical-columns", &schema.categorical_columns()),
+                    std::pair("--numeric-columns", &schema.numeric_columns()),
+                    std::pair("--real-columns", &schema.real_columns())};
+}
+
+// Each column that an option of schema names must be one of headers, or known to the model.
+Status check_columns_exist(std::span<const TableHeader> headers, const pb::InputSchema& schema,
+                           const std::optional<pb::InputSchema>& model_schema) {
+  NameSet known_names = model_schema ? get_recorded_names(*model_schema) : NameSet();
+  known_names.insert_all(schema.optional_columns());
+  for (const TableHeader& header : headers) known_names.insert_all(header.layout.column_names());
+  for (const auto& [option, names] : list_column_options(schema)) {
+    for (const std::string& name : *names) {
+      if (known_names.contains(name)) continue;
+      return make_header_error(headers.front(), fmt::format("{} names {}, which is not a column",
+                                                            option, quote_text(name)));
+    }
+  }
+  return {};
+}
+
 class ColumnResolver {
  public:
   ColumnResolver(std::span<const TableHeader> headers,
@@ -113,8 +154,11 @@ class ColumnResolver {
     } else {
       RETURN_IF_ERROR(resolve_csv_columns());
     }
-    for (const TableHeader& header : headers_) RETURN_IF_ERROR(check_weight_column(header));
-    return options_.is_scoring ? Status() : check_crosses();
+    // Scored rows without the model's weight column have the weight 1.
+    if (options_.is_scoring) return {};
+    for (const TableHeader& header : headers_)
+      RETURN_IF_ERROR(check_weight_column(header, schema_));
+    return check_crosses();
   }
 
  private:
@@ -160,10 +204,6 @@ class ColumnResolver {
 
   Status resolve_label_column(const TableHeader& header) {
     const NameSet names(header.layout.column_names());
-    if (schema_.label_column().empty() && options_.model_schema &&
-        names.contains(options_.model_schema->label_column())) {
-      schema_.set_label_column(options_.model_schema->label_column());
-    }
     // The name of one column may contain commas.
     if (const std::string name = join_label_columns(schema_); names.contains(name)) {
       schema_.set_label_column(name);
@@ -191,20 +231,6 @@ class ColumnResolver {
       return {};
     }
     return make_header_error(header, "found no label column; name it with --label-column");
-  }
-
-  // Validation rows without the column have the weight 1.
-  Status check_weight_column(const TableHeader& header) const {
-    const std::string& name = schema_.weight_column();
-    if (name.empty() || options_.is_scoring) return {};
-    if (equals_ignoring_case(name, schema_.label_column()) ||
-        NameSet(schema_.further_label_columns()).contains(name)) {
-      return make_column_error(
-          header, fmt::format("--weight-column names {}, which is the label", quote_text(name)));
-    }
-    if (NameSet(header.layout.column_names()).contains(name)) return {};
-    return make_header_error(header,
-                             fmt::format("the weight column {} is missing", quote_text(name)));
   }
 
   Status resolve_criteo_header(const TableHeader& header) {
@@ -255,6 +281,7 @@ class ColumnResolver {
       mark_unused_columns(headers_, options_);
       RETURN_IF_ERROR(add_new_columns());
       if (schema_.feature_columns().empty()) require_first_file_columns();
+      RETURN_IF_ERROR(record_typed_alphabets());
       RETURN_IF_ERROR(record_filled_columns(std::move(filled_names)));
       RETURN_IF_ERROR(resolve_list_separator());
     }
@@ -289,8 +316,10 @@ class ColumnResolver {
       RETURN_IF_ERROR(check_column_profiles(schema_, *sample));
       update_column_profiles(*sample, schema_);
       RETURN_IF_ERROR(check_column_profiles(schema_, *sample));
-    } else if (!std::ranges::all_of(schema_.profiles(), std::mem_fn(&std::string::empty),
-                                    &pb::ColumnProfile::contained_separators)) {
+    } else if (absl::c_any_of(schema_.profiles(), [](const pb::ColumnProfile& profile) {
+                 return !profile.contained_separators().empty() ||
+                        !profile.absent_separators().empty();
+               })) {
       ASSIGN_OR_RETURN(const TableSample* sample, get_table_sample());
       RETURN_IF_ERROR(check_joined_lists(schema_, *sample));
     }
@@ -299,34 +328,17 @@ class ColumnResolver {
 
   // Each column that an option names must exist, and must have one type or role.
   Status check_column_options() const {
-    NameSet known_names(schema_.optional_columns());
-    for (const TableHeader& header : headers_) known_names.insert_all(header.layout.column_names());
-    if (const auto& model_schema = options_.model_schema) {
-      known_names.insert_all(model_schema->feature_columns());
-      known_names.insert_all(model_schema->ignored_columns());
-      known_names.insert_all(model_schema->unused_columns());
-      known_names.insert_all(model_schema->optional_columns());
-      known_names.insert(model_schema->weight_column());
-    }
+    RETURN_IF_ERROR(check_columns_exist(headers_, schema_, options_.model_schema));
     NameSet assigned_names(schema_.further_label_columns());
     assigned_names.insert(schema_.label_column());
     assigned_names.insert(schema_.weight_column());
-    for (const auto& [option, names] :
-         {std::pair("--feature-columns", &schema_.selected_columns()),
-          std::pair("--accept-column-changes", &schema_.changed_columns()),
-          std::pair("--ignore-columns", &schema_.ignored_columns()),
-          std::pair("--list-columns", &schema_.list_columns()),
-          std::pair("--categorical-columns", &schema_.categorical_columns()),
-          std::pair("--numeric-columns", &schema_.numeric_columns()),
-          std::pair("--real-columns", &schema_.real_columns())}) {
+    for (const auto& [option, names] : list_column_options(schema_)) {
       for (const std::string& name : *names) {
-        const std::string subject = fmt::format("{} names {}, which is", option, quote_text(name));
-        if (!known_names.contains(name)) {
-          return make_header_error(headers_.front(), subject + " not a column");
-        }
         if (!assigned_names.contains(name)) continue;
-        return make_column_error(headers_.front(),
-                                 subject + " the label or is named by another option");
+        return make_column_error(
+            headers_.front(),
+            fmt::format("{} names {}, which is the label or is named by another option", option,
+                        quote_text(name)));
       }
       // These options give no type; the elements of a list may have any.
       if (names != &schema_.list_columns() && names != &schema_.selected_columns() &&
@@ -355,7 +367,7 @@ class ColumnResolver {
         if (!known_names.insert(name)) continue;
         *(&header == headers_.data() ? schema_.add_feature_columns()
                                      : schema_.add_optional_columns()) = name;
-        if (!list_names.contains(name)) RETURN_IF_ERROR(check_is_no_vector(header, name));
+        if (!list_names.contains(name)) RETURN_IF_ERROR(resolve_stored_list(header, name));
         if (infers_types && !assigned_names.contains(name)) {
           RETURN_IF_ERROR(infer_type(header, name));
         }
@@ -368,19 +380,45 @@ class ColumnResolver {
     return {};
   }
 
-  Status check_is_no_vector(const TableHeader& header, const std::string& name) {
+  // The elements of a list have the type that an option gives, but a real column has one feature.
+  Status resolve_stored_list(const TableHeader& header, const std::string& name) {
     ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(name));
-    const bool is_vector =
-        std::ranges::count(sample->files, StoredKind::kFractionList, &SampledFile::kind) > 0;
-    return is_vector ? make_vector_error(header, name) : Status();
+    if (std::ranges::count(sample->files, StoredKind::kFractionList, &SampledFile::kind) > 0)
+      return make_vector_error(header, name);
+    if (sample->is_list() && !NameSet(schema_.real_columns()).contains(name))
+      schema_.add_list_columns(name);
+    return {};
+  }
+
+  void add_alphabet(const std::string& name, const ColumnSample& sample) {
+    pb::ColumnAlphabet alphabet = make_alphabet(sample.cells);
+    alphabet.set_name(name);
+    if (!alphabet.in_any_cell().empty() && schema_.alphabets_size() < kMaxAlphabetCount) {
+      *schema_.add_alphabets() = std::move(alphabet);
+    }
+  }
+
+  // As infer_type does, for the columns that --schema or --categorical-columns has typed.
+  Status record_typed_alphabets() {
+    const NameSet categorical_names(schema_.categorical_columns());
+    NameSet recorded_names;
+    for (const pb::ColumnAlphabet& alphabet : schema_.alphabets())
+      recorded_names.insert(alphabet.name());
+    for (const Column& column : make_feature_columns(schema_)) {
+      if (column.type != ColumnType::kCategorical || column.is_list || column.boolean_spelling ||
+          recorded_names.contains(column.name) ||
+          (!schema_.is_declared() && !categorical_names.contains(column.name))) {
+        continue;
+      }
+      ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(column.name));
+      add_alphabet(column.name, *sample);
+    }
+    return {};
   }
 
   Status infer_type(const TableHeader& header, const std::string& name) {
     ASSIGN_OR_RETURN(const ColumnSample* sample, get_sample(name));
-    if (sample->is_list()) {
-      schema_.add_list_columns(name);
-      return {};
-    }
+    if (sample->is_list()) return {};
     // As a feature, the weight of a down-sampled log would reveal the label.
     if (absl::c_linear_search(kWeightNames, convert_to_lowercase(name)) &&
         are_labels(sample->cells, pb::LABEL_REAL)) {
@@ -392,11 +430,7 @@ class ColumnResolver {
     }
     auto column = infer_column_type(sample->cells, schema_.decimal_separator() == ",");
     if (!column || (column->mantissa_bit_count() == 0 && column->true_text().empty())) {
-      pb::ColumnAlphabet alphabet = make_alphabet(sample->cells);
-      alphabet.set_name(name);
-      if (!alphabet.in_any_cell().empty() && schema_.alphabets_size() < kMaxAlphabetCount) {
-        *schema_.add_alphabets() = std::move(alphabet);
-      }
+      add_alphabet(name, *sample);
     }
     if (!column) return {};
     if (column->mantissa_bit_count() > 0) numeric_names_.push_back(name);
@@ -429,8 +463,11 @@ class ColumnResolver {
 
   Status resolve_list_separator() {
     if (!schema_.list_separator().empty()) return {};
+    // --schema may have removed the model's separator.
+    const bool inherits_default =
+        options_.model_schema && options_.model_schema->list_separator().empty();
     const NameSet model_lists =
-        options_.model_schema ? NameSet(options_.model_schema->list_columns()) : NameSet();
+        inherits_default ? NameSet(options_.model_schema->list_columns()) : NameSet();
     std::vector<std::string> cells;
     for (const std::string& name : schema_.list_columns()) {
       if (model_lists.contains(name)) return {};
@@ -493,6 +530,22 @@ Status resolve_columns(std::span<const TableHeader> headers,
                        InputOptions& options) {
   if (headers.empty()) return {};
   return ColumnResolver(headers, read_sample, options).resolve_schema();
+}
+
+Status check_scoring_options(std::span<const TableHeader> headers,
+                             const pb::InputSchema& given_schema, const InputOptions& options) {
+  if (!options.is_scoring || headers.empty()) return {};
+  // The schema file of a model describes its training input, which may have more columns.
+  const bool has_model_weight =
+      given_schema.is_declared() && options.model_schema &&
+      equals_ignoring_case(given_schema.weight_column(), options.model_schema->weight_column());
+  if (options.label_type != pb::LABEL_IGNORED && !given_schema.weight_column().empty() &&
+      !has_model_weight) {
+    for (const TableHeader& header : headers)
+      RETURN_IF_ERROR(check_weight_column(header, options.schema));
+  }
+  if (!options.model_schema || options.schema.format() != pb::FORMAT_CSV) return {};
+  return check_columns_exist(headers, given_schema, options.model_schema);
 }
 
 }  // namespace spotps::data

@@ -22,4 +22,9 @@ struct TableHeader {
 Status resolve_columns(std::span<const TableHeader> headers,
                        absl::FunctionRef<Result<TableSample>()> read_sample, InputOptions& options);
 
+// Returns kInvalidArgument if a command that scores with a model names a column in given_schema
+// that neither headers nor the model has, or a weight column that a header of labeled rows lacks.
+Status check_scoring_options(std::span<const TableHeader> headers,
+                             const pb::InputSchema& given_schema, const InputOptions& options);
+
 }  // namespace spotps::data

@@ -151,7 +151,12 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
     table.get_column(label_names[0]).type = ColumnType::kLabel;
   }
   assign_further_labels(schema, table);
-  return table.take_columns();
+  std::vector<Column> columns = table.take_columns();
+  for (Column& column : columns) {
+    column.is_scalar =
+        !column.is_list && (schema.has_explicit_lists() || column.type == ColumnType::kReal);
+  }
+  return columns;
 }
 
 }  // namespace
@@ -215,6 +220,25 @@ NameSet get_typed_names(const pb::InputSchema& schema) {
   names.insert_all(schema.real_columns());
   names.insert_all(schema.list_columns());
   return names;
+}
+
+NameSet get_ignored_names(const pb::InputSchema& schema) {
+  NameSet names(schema.ignored_columns());
+  names.insert_all(schema.unused_columns());
+  return names;
+}
+
+NameSet get_recorded_names(const pb::InputSchema& schema) {
+  NameSet names = get_ignored_names(schema);
+  for (const std::string& name : list_field_names(schema)) names.insert(name);
+  for (const std::string& name : list_label_columns(schema)) names.insert(name);
+  names.insert(schema.weight_column());
+  return names;
+}
+
+void freeze_field_indexes(pb::InputSchema& schema) {
+  const std::vector<std::string> field_names = list_field_names(schema);
+  schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());
 }
 
 char get_list_separator(const pb::InputSchema& schema) {

@@ -56,6 +56,7 @@ struct Column {
   // See pb::ListRule.
   uint32_t max_length = 0;
   bool is_mean = false;
+  bool is_scalar = false;  // A cell with several values is malformed.
 
   bool is_label() const { return type <= ColumnType::kFurtherLabel; }
   bool is_feature() const { return type > ColumnType::kIgnored; }
@@ -86,6 +87,15 @@ std::string describe_cross(const pb::ColumnCross& cross);
 
 // Returns the columns to which an option gives a type.
 NameSet get_typed_names(const pb::InputSchema& schema);
+
+// Returns the columns that are skipped, by --ignore-columns or because they are unused.
+NameSet get_ignored_names(const pb::InputSchema& schema);
+
+// Returns the columns and fields that schema records, in any role.
+NameSet get_recorded_names(const pb::InputSchema& schema);
+
+// Lets schema add, remove and reorder columns and crosses without changing a field's index.
+void freeze_field_indexes(pb::InputSchema& schema);
 
 char get_list_separator(const pb::InputSchema& schema);
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "data/features/column_inheritance.h"
 #include "data/features/feature_encoder.h"
 #include "data/text/tokens.h"
 
@@ -123,13 +124,8 @@ void inherit_duration_units(const pb::InputSchema& model_schema, pb::InputSchema
   const NameSet names = make_feature_names(schema);
   for (const pb::ColumnProfile& model_profile : model_schema.profiles()) {
     if (model_profile.duration_unit_ns() == 0 || !names.contains(model_profile.name())) continue;
-    auto& profiles = *schema.mutable_profiles();
-    const auto entry = std::ranges::find_if(profiles, [&](const pb::ColumnProfile& profile) {
-      return convert_to_lowercase(profile.name()) == convert_to_lowercase(model_profile.name());
-    });
-    pb::ColumnProfile& profile = entry == profiles.end() ? *profiles.Add() : *entry;
-    profile.set_name(model_profile.name());
-    profile.set_duration_unit_ns(model_profile.duration_unit_ns());
+    find_or_add_profile(model_profile.name(), schema)
+        .set_duration_unit_ns(model_profile.duration_unit_ns());
   }
 }
 

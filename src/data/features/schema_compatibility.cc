@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "data/features/converted_roles.h"
 #include "data/features/declared_columns.h"
 #include "data/features/duration_units.h"
 #include "data/features/feature_encoder.h"
@@ -142,6 +143,7 @@ pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
   dropped_names.insert(given_schema.weight_column());
   const auto is_dropped = [&](const std::string& name) { return dropped_names.contains(name); };
   pb::InputSchema schema = model_schema;
+  freeze_field_indexes(schema);
   for (NameList* names : {schema.mutable_feature_columns(), schema.mutable_optional_columns(),
                           schema.mutable_categorical_columns(), schema.mutable_numeric_columns(),
                           schema.mutable_real_columns(), schema.mutable_list_columns()}) {
@@ -153,14 +155,10 @@ pb::InputSchema get_warm_start_schema(const pb::InputSchema& model_schema,
   remove_elements(*schema.mutable_column_tables(), has_dropped_name);
   remove_elements(*schema.mutable_list_rules(), has_dropped_name);
   remove_elements(*schema.mutable_profiles(), has_dropped_name);
-  const std::vector<std::string> field_names = list_field_names(model_schema);
-  schema.mutable_inherited_fields()->Assign(field_names.begin(), field_names.end());
   remove_elements(*schema.mutable_crosses(), [&](const pb::ColumnCross& cross) {
     return absl::c_any_of(cross.columns(), is_dropped);
   });
   if (is_dropped(schema.weight_column())) schema.clear_weight_column();
-  // The input may name a single label otherwise.
-  if (count_labels(schema) == 1) schema.clear_label_column();
   schema.clear_ignored_columns();
   schema.clear_unused_columns();
   schema.clear_multiline_rows();
@@ -216,34 +214,55 @@ std::string describe_booleans(const Column& column) {
   return " with true written " + quote_text(column.boolean_spelling->true_text);
 }
 
-Status check_same_column_types(const pb::InputSchema& model_schema,
-                               const pb::InputSchema& input_schema) {
-  const FeatureEncoder input(input_schema);
-  NameSet optional_names(model_schema.optional_columns());
-  optional_names.insert_all(input_schema.ignored_columns());
-  optional_names.insert_all(input_schema.unused_columns());
+// An input lacks no column or cross unless its schema has dropped it.
+Status check_no_feature_is_missing(const pb::InputSchema& model_schema,
+                                   const pb::InputSchema& input_schema) {
+  NameSet optional_names = get_ignored_names(input_schema);
   optional_names.insert(input_schema.label_column());
   optional_names.insert_all(input_schema.further_label_columns());
   optional_names.insert(input_schema.weight_column());
+  const auto is_optional = [&](const std::string& name) { return optional_names.contains(name); };
+  const std::set<std::string> input_crosses = describe_crosses(input_schema);
+  for (const pb::ColumnCross& cross : model_schema.crosses()) {
+    if (input_schema.is_declared() || input_crosses.contains(describe_cross(cross)) ||
+        absl::c_any_of(cross.columns(), is_optional)) {
+      continue;
+    }
+    return make_error(ErrorCode::kInvalidArgument, "the model's --cross {} is missing",
+                      describe_cross(cross));
+  }
+  optional_names.insert_all(model_schema.optional_columns());
+  const FeatureEncoder input(input_schema);
   for (const Column& expected : make_feature_columns(model_schema)) {
     const std::optional<size_t> index = input.find_column(expected.name);
-    if (!index || !input.get_columns()[*index].is_feature()) {
-      if (optional_names.contains(expected.name)) continue;
-      return make_error(ErrorCode::kInvalidArgument, "the feature column {} is missing",
-                        quote_text(expected.name));
-    }
+    if ((index && input.get_columns()[*index].is_feature()) || is_optional(expected.name)) continue;
+    return make_error(ErrorCode::kInvalidArgument, "the feature column {} is missing",
+                      quote_text(expected.name));
+  }
+  return {};
+}
+
+Status check_same_column_types(const pb::InputSchema& model_schema,
+                               const pb::InputSchema& input_schema) {
+  const FeatureEncoder input(input_schema);
+  const NameSet changed_names(input_schema.changed_columns());
+  for (Column& expected : make_feature_columns(model_schema)) {
+    const std::optional<size_t> index = input.find_column(expected.name);
+    if (!index || !input.get_columns()[*index].is_feature()) continue;
     const Column& actual = input.get_columns()[*index];
     RETURN_IF_ERROR(check_same_duration_unit(expected.name, actual.duration_unit_ns,
                                              expected.duration_unit_ns));
     if (((actual.has_large_floats && expected.has_float_texts) ||
          (actual.has_float_texts && expected.has_large_floats)) &&
-        !NameSet(input_schema.changed_columns()).contains(expected.name)) {
+        !changed_names.contains(expected.name)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "column {} has both 32-bit floats above 2^24 and their shortest texts, "
                         "whose keys differ; convert the text with the --model or --schema of the "
                         "floats",
                         quote_text(expected.name));
     }
+    // A single value has the key of a list's element.
+    expected.is_list |= actual.is_list && changed_names.contains(expected.name);
     std::string actual_type = describe_type(actual);
     std::string expected_type = describe_type(expected);
     if (have_other_boolean_keys(actual, expected) || have_other_boolean_keys(expected, actual)) {
@@ -314,45 +333,29 @@ Status check_same_normalization(const pb::InputSchema& model_schema,
   return {};
 }
 
-// The features of a binary file cannot be ignored, so each must be requested.
-Status check_converted_columns(const pb::InputSchema& binary_schema,
-                               const pb::InputSchema& given_schema,
-                               const std::optional<pb::InputSchema>& model_schema) {
+// Compares the keys of the columns that both schemas have as features.
+Status check_common_keys(const pb::InputSchema& model_schema, const pb::InputSchema& input_schema) {
+  if (!is_text_format(model_schema.format()) || !is_text_format(input_schema.format())) return {};
+  if (model_schema.format() != input_schema.format()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the input has format {}, but the model was trained on {}, whose keys differ",
+                      get_format_name(input_schema.format()),
+                      get_format_name(model_schema.format()));
+  }
+  RETURN_IF_ERROR(check_same_column_types(model_schema, input_schema));
+  RETURN_IF_ERROR(check_same_fraction_keys(model_schema, input_schema));
+  return check_same_normalization(model_schema, input_schema);
+}
+
+// Training stores the schema of the first binary file, so its features must be the selected ones.
+Status check_selected_columns(const pb::InputSchema& binary_schema,
+                              const pb::InputSchema& given_schema) {
+  const NameList& selected_names = given_schema.selected_columns();
   NameList names;
   for (const Column& column : make_feature_columns(binary_schema)) *names.Add() = column.name;
-  if (given_schema.is_declared() && !given_schema.feature_columns().empty()) {
-    pb::InputSchema declared_schema = given_schema;
-    declared_schema.set_format(pb::FORMAT_CSV);
-    declared_schema.set_reading_version(binary_schema.reading_version());
-    RETURN_IF_ERROR(check_same_keys(declared_schema, binary_schema));
-    const NameList declared_names = list_selected_columns(given_schema);
-    if (NameSet(declared_names).contains_all(names)) return {};
-    return make_option_error("the columns of --schema", get_lowercase_names(names),
-                             get_lowercase_names(declared_names));
-  }
-  if (const NameList& selected_names = given_schema.selected_columns(); !selected_names.empty()) {
-    if (NameSet(names) == NameSet(selected_names)) return {};
-    return make_option_error("--feature-columns", get_lowercase_names(names),
-                             get_lowercase_names(selected_names));
-  }
-  if (!model_schema || model_schema->feature_columns().empty() ||
-      !list_selected_columns(binary_schema).empty()) {
-    return {};
-  }
-  const FeatureEncoder model(*model_schema);
-  NameSet added_names = get_typed_names(given_schema);
-  // `convert --model` has added only what its options named.
-  if (!binary_schema.inherited_fields().empty()) added_names = get_typed_names(binary_schema);
-  if (model_schema->reading_version() == 0)
-    added_names.insert_all(binary_schema.optional_columns());
-  for (const std::string& name : names) {
-    if (model.find_column(name) || added_names.contains(name)) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "it has the feature column {}, which the model lacks and only "
-                      "--feature-columns adds",
-                      quote_text(name));
-  }
-  return {};
+  if (selected_names.empty() || NameSet(names) == NameSet(selected_names)) return {};
+  return make_option_error("--feature-columns", get_lowercase_names(names),
+                           get_lowercase_names(selected_names));
 }
 
 }  // namespace
@@ -360,8 +363,9 @@ Status check_converted_columns(const pb::InputSchema& binary_schema,
 Status apply_model_schema(InputOptions& options) {
   pb::InputSchema& schema = options.schema;
   RETURN_IF_ERROR(validate_options(schema));
+  // Only --weight-column describes the scored rows. The weight of --schema describes labeled ones.
   if (options.label_type == pb::LABEL_IGNORED && !schema.weight_column().empty() &&
-      schema.row_start() == pb::ROW_START_UNDECLARED) {
+      !schema.is_declared() && schema.row_start() == pb::ROW_START_UNDECLARED) {
     schema.set_row_start(pb::ROW_START_LABEL_WEIGHT);
   }
   // Synthetic rows have the same keys in every format that `generate` writes.
@@ -370,6 +374,7 @@ Status apply_model_schema(InputOptions& options) {
   }
   if (!options.model_schema) {
     schema.set_reading_version(kReadingVersion);
+    schema.set_has_explicit_lists(true);
     schema.set_sampled_quotes(std::max(schema.sampled_quotes(), pb::QUOTES_UNKNOWN));
     remove_duplicates(schema);
     return {};
@@ -391,6 +396,7 @@ Status apply_model_schema(InputOptions& options) {
   } else {
     schema = get_warm_start_schema(model_schema, given_schema);
   }
+  if (given_schema.is_declared()) remove_undeclared_settings(given_schema, options, schema);
   schema.clear_selected_columns();
   schema.clear_changed_columns();
   const NameSet changed_names(given_schema.changed_columns());
@@ -417,22 +423,22 @@ Status apply_binary_schema(const pb::InputSchema& binary_schema,
   const double rate = binary_schema.negative_sampling_rate();
   if (rate == 0) key_options.clear_negative_sampling_rate();
   key_options.clear_selected_columns();
+  // check_converted_file decides about the model's columns, which the file's text may have lacked.
+  if (options.model_schema && binary_schema.format() == pb::FORMAT_CSV &&
+      get_recorded_names(*options.model_schema).contains_all(key_options.ignored_columns())) {
+    key_options.clear_ignored_columns();
+  }
   RETURN_IF_ERROR(check_same_options(key_options, binary_schema));
   pb::InputSchema& schema = options.schema;
-  if (options.model_schema) {
-    RETURN_IF_ERROR(check_same_keys(*options.model_schema, binary_schema));
-    if (options.label_type != pb::LABEL_IGNORED)
-      RETURN_IF_ERROR(check_same_labels(*options.model_schema, binary_schema));
-  }
   if (!options.model_schema && count_labels(binary_schema) > 1)
     copy_label_columns(binary_schema, schema);
   if (!options.is_scoring && is_text_format(binary_schema.format())) {
-    RETURN_IF_ERROR(check_converted_columns(binary_schema, given_schema, options.model_schema));
-    const pb::InputFormat format = schema.format();
-    schema = binary_schema;
+    RETURN_IF_ERROR(check_selected_columns(binary_schema, given_schema));
+    const pb::InputSchema expected_schema = std::exchange(schema, binary_schema);
     merge_given_schema(given_schema, schema);
-    schema.set_format(format);
+    schema.set_format(expected_schema.format());
     if (options.model_schema) {
+      inherit_missing_roles(expected_schema, schema);
       schema.set_reading_version(options.model_schema->reading_version());
       clear_duration_units(*options.model_schema, schema);
       inherit_duration_units(*options.model_schema, schema);
@@ -441,6 +447,24 @@ Status apply_binary_schema(const pb::InputSchema& binary_schema,
   }
   if (rate != 0) schema.set_negative_sampling_rate(rate);
   return {};
+}
+
+Status check_converted_file(const pb::InputSchema& binary_schema,
+                            const pb::InputSchema& expected_schema,
+                            const pb::InputSchema& given_schema, const InputOptions& options) {
+  if (options.model_schema) {
+    RETURN_IF_ERROR(check_common_keys(*options.model_schema, binary_schema));
+    if (options.label_type != pb::LABEL_IGNORED)
+      RETURN_IF_ERROR(check_same_labels(*options.model_schema, binary_schema));
+  }
+  if (!options.is_scoring && given_schema.is_declared() &&
+      !given_schema.feature_columns().empty()) {
+    pb::InputSchema declared_schema = given_schema;
+    declared_schema.set_format(pb::FORMAT_CSV);
+    declared_schema.set_reading_version(binary_schema.reading_version());
+    RETURN_IF_ERROR(check_common_keys(declared_schema, binary_schema));
+  }
+  return check_converted_roles(binary_schema, expected_schema, given_schema, options);
 }
 
 Status check_same_conversion(const pb::InputSchema& first_schema, const pb::InputSchema& schema) {
@@ -473,28 +497,9 @@ Status check_sampling_rate_is_given(const InputOptions& options) {
 }
 
 Status check_same_keys(const pb::InputSchema& model_schema, const pb::InputSchema& input_schema) {
-  if (!is_text_format(model_schema.format()) || !is_text_format(input_schema.format())) return {};
-  if (model_schema.format() != input_schema.format()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the input has format {}, but the model was trained on {}, whose keys differ",
-                      get_format_name(input_schema.format()),
-                      get_format_name(model_schema.format()));
-  }
-  NameSet ignored_names(input_schema.ignored_columns());
-  ignored_names.insert_all(input_schema.unused_columns());
-  const std::set<std::string> input_crosses = describe_crosses(input_schema);
-  for (const pb::ColumnCross& cross : model_schema.crosses()) {
-    const auto is_ignored = [&](const std::string& name) { return ignored_names.contains(name); };
-    if (input_crosses.contains(describe_cross(cross)) ||
-        absl::c_any_of(cross.columns(), is_ignored)) {
-      continue;
-    }
-    return make_error(ErrorCode::kInvalidArgument, "the model's --cross {} is missing",
-                      describe_cross(cross));
-  }
-  RETURN_IF_ERROR(check_same_column_types(model_schema, input_schema));
-  RETURN_IF_ERROR(check_same_fraction_keys(model_schema, input_schema));
-  return check_same_normalization(model_schema, input_schema);
+  if (is_text_format(model_schema.format()) && model_schema.format() == input_schema.format())
+    RETURN_IF_ERROR(check_no_feature_is_missing(model_schema, input_schema));
+  return check_common_keys(model_schema, input_schema);
 }
 
 Status check_same_field_indexes(const pb::InputSchema& model_schema,

@@ -9,10 +9,16 @@ namespace spotps::data {
 // current reading version if there is no model.
 Status apply_model_schema(InputOptions& options);
 
-// A binary file's keys are fixed. Checks that they are those of the command's given_schema and of
-// options.model_schema, and for training replaces options.schema with binary_schema.
+// Checks that the first binary file has the options of the command's given_schema, and for training
+// replaces options.schema with binary_schema.
 Status apply_binary_schema(const pb::InputSchema& binary_schema,
                            const pb::InputSchema& given_schema, InputOptions& options);
+
+// Checks that a binary file has the keys of options.model_schema and of given_schema, and the roles
+// of expected_schema, which is the result of apply_model_schema.
+Status check_converted_file(const pb::InputSchema& binary_schema,
+                            const pb::InputSchema& expected_schema,
+                            const pb::InputSchema& given_schema, const InputOptions& options);
 
 // Checks that two binary files can be read as one input.
 Status check_same_conversion(const pb::InputSchema& first_schema, const pb::InputSchema& schema);

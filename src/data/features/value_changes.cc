@@ -62,4 +62,12 @@ Status check_list_text(const Column& column, std::string_view text, char list_se
                     quote_text(text.substr(index, 1)), describe_change_options(column.name));
 }
 
+Status make_several_values_error(const Column& column) {
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "column {0} is a list of several values; expected one value (a list requires "
+      "--list-columns {1} or type: list, and with a model --accept-column-changes {1})",
+      quote_text(column.name), column.name);
+}
+
 }  // namespace spotps::data

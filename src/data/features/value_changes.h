@@ -23,4 +23,7 @@ bool is_split_list(const Column& column, std::string_view text, char list_separa
 // Fails if the column was stored as a list, and text joins elements with another separator.
 Status check_list_text(const Column& column, std::string_view text, char list_separator);
 
+// For a list in a column with is_scalar.
+Status make_several_values_error(const Column& column);
+
 }  // namespace spotps::data

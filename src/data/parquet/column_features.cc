@@ -3,6 +3,7 @@
 #include <array>
 
 #include "data/features/duration_units.h"
+#include "data/features/value_changes.h"
 
 namespace spotps::data {
 
@@ -10,9 +11,12 @@ Status ColumnFeatures::read_rows(ColumnCursor& cursor, size_t row_count, RowErro
   if (has_single_keys_) return read_keys(cursor, row_count, errors);
   features_.clear();
   offsets_.resize(row_count + 1);
+  const Column& column = encoder_.get_columns()[column_index_];
   size_t started_count = 0;
   RETURN_IF_ERROR(cursor.read_rows(row_count, [&](size_t row, size_t index) {
     const size_t previous_count = features_.size();
+    if (column.is_scalar && started_count > row && !errors.contains(row))
+      errors.emplace(row, make_several_values_error(column));
     while (started_count <= row) offsets_[started_count++] = previous_count;
     const size_t dictionary_size = cursor.get_dictionary_size();
     if (dictionary_size > 0 && index < dictionary_keys_.size() &&

@@ -11,18 +11,12 @@ constexpr uint64_t kBytesPerCell = 8;
 constexpr uint64_t kMaxBytesPerCell = 256;
 constexpr uint64_t kRangeSize = 256 << 10;
 
-NameSet get_ignored_names(const pb::InputSchema& schema) {
-  NameSet names(schema.ignored_columns());
-  names.insert_all(schema.unused_columns());
-  return names;
-}
-
 NameSet get_named_columns(const pb::InputSchema& schema) {
   NameSet names;
   for (const NameList* list :
        {&schema.feature_columns(), &schema.optional_columns(), &schema.ignored_columns(),
         &schema.selected_columns(), &schema.categorical_columns(), &schema.numeric_columns(),
-        &schema.real_columns(), &schema.further_label_columns()}) {
+        &schema.real_columns(), &schema.further_label_columns(), &schema.kept_columns()}) {
     names.insert_all(*list);
   }
   for (const pb::ColumnCross& cross : schema.crosses()) names.insert_all(cross.columns());

@@ -20,6 +20,7 @@ class DelimitedParser final : public RowParser {
                   pb::LabelType label_type)
       : is_criteo_(schema.format() == pb::FORMAT_CRITEO),
         checks_multiline_rows_(!is_criteo_ && !schema.multiline_rows()),
+        scores_empty_rows_(label_type == pb::LABEL_IGNORED && !schema.skips_empty_rows()),
         layout_(layout),
         label_type_(label_type),
         splitter_(schema, layout),
@@ -27,6 +28,7 @@ class DelimitedParser final : public RowParser {
         header_names_(layout.column_names()) {
     // A row with a valid label is neither empty nor a header, unless the label's name is one.
     has_unquoted_path_ = !is_criteo_ && layout.version() > 0 && !layout.has_trailing_separator() &&
+                         !schema.skips_empty_rows() &&
                          !parse_label(schema.label_column(), label_type).ok();
     if (is_published_criteo_order(make_columns(schema, layout)) && schema.crosses().empty() &&
         !layout.has_trailing_separator()) {
@@ -100,8 +102,7 @@ class DelimitedParser final : public RowParser {
   // must score them, or every later prediction would be paired with the wrong row. A blank line is
   // such a row only in a table of one column.
   bool is_example_without_cells(size_t cell_count) const {
-    return label_type_ == pb::LABEL_IGNORED &&
-           (cell_count > 1 || encoder_.get_columns().size() == 1);
+    return scores_empty_rows_ && (cell_count > 1 || encoder_.get_columns().size() == 1);
   }
 
   // In a table of one column, the column's name is also a possible value.
@@ -166,6 +167,7 @@ class DelimitedParser final : public RowParser {
 
   bool is_criteo_;
   bool checks_multiline_rows_;
+  bool scores_empty_rows_;
   bool has_unquoted_path_;
   pb::TextLayout layout_;
   pb::LabelType label_type_;

@@ -113,12 +113,26 @@ bool needs_first_feature(const pb::LabelIndexCount& minimum, const Tokens& token
          (starts_with_0 ? count_index(0) < minimum.index_0() : count_index(1) < minimum.index_1());
 }
 
+// The parser takes any number for an ignored label, and so would drop a first feature.
+Status check_weighted_labels(const std::vector<Tokens>& rows, const pb::InputSchema& schema) {
+  const pb::LabelType label_type = schema.has_real_labels() ? pb::LABEL_REAL : pb::LABEL_BINARY;
+  for (const Tokens& tokens : rows) {
+    if (!is_feature(tokens[0]) || parse_label(get_head(tokens[0]), label_type).ok()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a row starts with {}; with --weight-column {}, expected LABEL:WEIGHT with "
+                      "the label 0, 1 or -1 (omit the option for rows without labels)",
+                      quote_text(tokens[0]), kLibsvmWeightColumn);
+  }
+  return {};
+}
+
 // Returns whether rows that need no labels start with LABEL:WEIGHT, which also has the form of a
 // feature; ROW_START_UNDECLARED if each row has to tell. See journal/review-of-input-0.5.0.md.
 Result<pb::RowStart> resolve_row_start(const std::vector<Tokens>& rows,
                                        const pb::InputSchema& schema, pb::FeatureSyntax syntax) {
   constexpr pb::RowStart kLabel = pb::ROW_START_LABEL_WEIGHT;
   constexpr pb::RowStart kFeature = pb::ROW_START_FEATURE;
+  if (schema.row_start() == kLabel) RETURN_IF_ERROR(check_weighted_labels(rows, schema));
   if (schema.row_start() != pb::ROW_START_UNDECLARED) return schema.row_start();
   const bool has_weights = !schema.weight_column().empty();
   const pb::LabelType label_type =

@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "data/features/text_key.h"
+#include "data/features/value_changes.h"
 #include "data/text/tokens.h"
 #include "models/workload.h"
 
@@ -128,9 +129,11 @@ bool is_struct_member(std::string_view column_name, std::string_view struct_name
 }
 
 // Without a list separator, a single text may be one element of a stored list, or several. A model
-// of release 0.4.0, which has element_hashes, keeps reading it as one.
+// of release 0.4.0, which has element_hashes, keeps reading it as one. A separator that no
+// element of a text list had is never part of a new one.
 pb::InputSchema forbid_contained_separators(pb::InputSchema schema) {
   for (pb::ColumnProfile& profile : *schema.mutable_profiles()) {
+    profile.mutable_unused_separators()->append(profile.absent_separators());
     if (profile.element_hashes().empty() && schema.list_separator().empty()) {
       profile.mutable_unused_separators()->append(profile.contained_separators());
     }
@@ -250,6 +253,8 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
       value = std::string_view(buffer = *std::move(text));
     return value;
   };
+  const data::Column& column = encoder_.get_columns()[column_index];
+  if (column.is_scalar && cell.elements.size() > 1) return data::make_several_values_error(column);
   features_.clear();
   for (const data::Cell& element : cell.elements) {
     RETURN_IF_ERROR(encoder_.encode_element(column_index, convert_value(element), features_));
@@ -257,7 +262,7 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
   const data::Cell value = convert_value(cell.value);
   Status status = encoder_.encode_cell(column_index, value, features_);
   // Text that may be a joined list is one element if the model was trained on that element.
-  if (!status.ok() && !encoder_.get_columns()[column_index].unused_separators.empty() &&
+  if (!status.ok() && !column.unused_separators.empty() &&
       std::holds_alternative<std::string_view>(value) && has_feature(column_index, value)) {
     status = encoder_.encode_element(column_index, value, features_);
   }

@@ -27,6 +27,20 @@ Status describe_ignored_labels(const pb::ModelMetadata& metadata,
   return {};
 }
 
+Status check_evaluation_rate(const pb::InputSchema& model_schema,
+                             const pb::InputSchema& given_schema) {
+  if (given_schema.negative_sampling_rate() != 0) return {};
+  for (const pb::InputSchema* schema : {&given_schema, &model_schema}) {
+    const double rate = schema->validation_negative_sampling_rate();
+    if (rate == 0 || rate == 1) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}--validation-negative-sampling-rate {} does not apply to --data; pass its "
+                      "--negative-sampling-rate, which is 1 if it has all non-clicks",
+                      schema == &model_schema ? "the model's " : "", rate);
+  }
+  return {};
+}
+
 Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema,
                                          data::InputOptions options,
                                          const std::string& scratch_directory) {

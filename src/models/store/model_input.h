@@ -17,6 +17,11 @@ Status describe_ignored_labels(const pb::ModelMetadata& metadata,
                                absl::FunctionRef<Result<bool>(uint64_t)> has_key,
                                pb::InputSchema& schema);
 
+// Labeled rows may or may not have been sampled like those of --validation. Returns
+// kInvalidArgument if those had a sampling rate, and given_schema has none.
+Status check_evaluation_rate(const pb::InputSchema& model_schema,
+                             const pb::InputSchema& given_schema);
+
 // Makes the manifest of input for a trained model. Each schema field that options leaves empty is
 // the model's.
 Result<pb::Manifest> make_model_manifest(const pb::InputSchema& model_schema,

@@ -134,8 +134,11 @@ Result<pb::Manifest> make_init_model_manifest(const SubmitterOptions& options,
                                               const pb::JobSpec& spec,
                                               const pb::InputSchema& schema,
                                               const std::vector<std::string>& locations) {
+  pb::InputSchema given_schema;
+  given_schema.set_skips_empty_rows(true);  // The rows must be those of the labeled copy.
   return models::make_model_manifest(schema,
                                      {.locations = locations,
+                                      .schema = given_schema,
                                       .label_type = pb::LABEL_IGNORED,
                                       .max_bad_row_count = spec.max_bad_row_count(),
                                       .keeps_location_order = true,

@@ -29,22 +29,20 @@ def test_expanded_pattern_is_read_in_name_order(tmp_path, hours, expected_hours)
             for key in examples.keys.tolist()] == expected_hours
 
 
-def test_predict_warns_if_it_reorders_files(tmp_path):
+def test_predict_refuses_an_expanded_pattern_that_is_not_in_name_order(tmp_path):
     paths = [tmp_path / "part-10", tmp_path / "part-2"]
-    for path in paths:
-        path.write_text("1 1:1\n0 2:1\n" * 100)
+    paths[0].write_text("label,site\n" + "1,a\n0,b\n" * 100)
+    paths[1].write_text("label,site\n" + "0,b\n1,a\n" * 100)
     arguments = ["predict", "--model", train_model(tmp_path / "out", *paths), "--data"]
-    assert "part-2 precede" in run_spotps(*arguments, *paths).stderr
-    assert "precede" not in run_spotps(*arguments, *reversed(paths)).stderr
-
-
-def test_predict_sorts_an_expanded_pattern(tmp_path):
-    paths = [tmp_path / "part-10", tmp_path / "part-2"]
-    paths[0].write_text("1 1:1\n0 2:1\n" * 100)
-    paths[1].write_text("0 2:1\n1 1:1\n" * 100)
-    arguments = ["predict", "--model", train_model(tmp_path / "out", *paths), "--data"]
+    result = run_spotps(*arguments, *paths, check=False)
+    assert (result.returncode, result.stdout) == (1, "") and "Quote the pattern" in result.stderr
     expected_output = "".join(run_spotps(*arguments, path).stdout for path in reversed(paths))
-    assert run_spotps(*arguments, *paths).stdout == expected_output
+    assert run_spotps(*arguments, tmp_path / "part-*").stdout == expected_output
+    result = run_spotps(*arguments, *reversed(paths))
+    assert result.stdout == expected_output and "precede" not in result.stderr
+    result = run_spotps(*arguments, *paths, "--keep-columns", "site")
+    assert result.stdout.split()[1::2] == expected_output.split()
+    assert "part-2 precede" in result.stderr
 
 
 def test_reserved_key_of_a_converted_file_is_a_malformed_row(tmp_path):
