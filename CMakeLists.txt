@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(spotps VERSION 0.5.0 LANGUAGES CXX)
+project(spotps VERSION 0.6.0 LANGUAGES CXX)
 
 option(SPOTPS_BUILD_TESTS "Build the tests and benchmarks" OFF)
 option(SPOTPS_BUILD_PARQUET "Build the Parquet module if Apache Arrow is available" ON)

@@ -1,4 +1,4 @@
-# From the repository's root: docker build -f packaging/Dockerfile -t spotps:0.5.0 .
+# From the repository's root: docker build -f packaging/Dockerfile -t spotps:0.6.0 .
 FROM mambaorg/micromamba:2 AS micromamba
 
 FROM debian:12-slim AS build

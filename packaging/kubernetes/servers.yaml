@@ -24,7 +24,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: server
-          image: spotps:0.5.0
+          image: spotps:0.6.0
           args:
             - server
             - --listen=0.0.0.0:7401

@@ -17,7 +17,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: submit
-          image: spotps:0.5.0
+          image: spotps:0.6.0
           args:
             - submit
             - --data=/data/clicks/*.tsv

@@ -23,7 +23,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       containers:
         - name: worker
-          image: spotps:0.5.0
+          image: spotps:0.6.0
           # One thread, as requested below; a pod without a limit sees all cores.
           args: [worker, --stay, --threads=1]
           envFrom: [{configMapRef: {name: spotps}}]

@@ -9,7 +9,7 @@
 namespace spotps::protocol {
 
 // Processes of different versions refuse each other.
-constexpr uint32_t kProtocolVersion = 5;
+constexpr uint32_t kProtocolVersion = 6;
 
 // Returns a frame header: message, with protocol_version set.
 std::string encode_message(const pb::Message& message);

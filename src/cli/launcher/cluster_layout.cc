@@ -14,7 +14,8 @@
 namespace spotps::cli {
 namespace {
 
-constexpr int kLayoutVersion = 1;
+// Version 2 has the fields of 1. It keeps `train` of releases before 0.6.0 from starting the nodes.
+constexpr int kLayoutVersion = 2;
 constexpr int kMaxAllocationCount = 20;
 constexpr uint16_t kServerPortOffset = 1;
 
@@ -166,9 +167,9 @@ Result<ClusterLayout> read_layout(const std::string& path) {
   ASSIGN_OR_RETURN(const std::string text, base::get_posix_file_system().read_file(path));
   try {
     const auto document = nlohmann::json::parse(text);
-    if (document.at("version") != kLayoutVersion) {
-      return make_error(ErrorCode::kFailedPrecondition, "{} has version {}; expected {}", path,
-                        document.at("version").dump(), kLayoutVersion);
+    if (document.at("version") > kLayoutVersion) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} has version {}; expected at most {}",
+                        path, document.at("version").dump(), kLayoutVersion);
     }
     return ClusterLayout{document.at("base_address"), document.at("base_port"),
                          document.at("coordinator_count"), document.at("server_count")};

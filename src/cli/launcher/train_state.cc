@@ -128,6 +128,7 @@ Status resume_job(const submit::JobCommand& command, LaunchOptions& launch, Trai
   DirectoryRollback rollback(command.scratch_directory);
   ASSIGN_OR_RETURN(state.spec,
                    submit::make_resumed_spec(command, stored_spec, /*is_sealed=*/false));
+  RETURN_IF_ERROR(write_layout(directory + kLayoutFile, layout));  // Raises its version.
   RETURN_IF_ERROR(write_spec(directory, state.spec));
   rollback.dismiss();
   return start_cluster(launch, state);

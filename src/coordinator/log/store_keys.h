@@ -11,7 +11,8 @@
 namespace spotps::coordinator {
 
 // LogTail.format_version, which covers all keys and values below. Earlier ones are subsets.
-constexpr uint32_t kStoreFormatVersion = 4;
+// It must rise with every field that an earlier release would ignore and so run a job wrongly.
+constexpr uint32_t kStoreFormatVersion = 5;
 
 // The layout of the store, in key order:
 //   base        the EncodedJobState at the truncation point

@@ -72,8 +72,11 @@ Result<pb::LogTail> decode_tail(const StoreKeys& keys, std::string_view value) {
   pb::LogTail tail;
   if (!etcd::parse_with_checksum(value, tail) && !parse_unchecksummed_tail(value, tail))
     return make_damage_error(keys.get_tail_key());
-  if (tail.format_version() >= 1 && tail.format_version() <= kStoreFormatVersion) return tail;
-  return make_error(ErrorCode::kDataLoss, "etcd key {} has format_version {}; expected 1 to {}",
+  if (tail.format_version() == 0) return make_damage_error(keys.get_tail_key());
+  if (tail.format_version() <= kStoreFormatVersion) return tail;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "etcd key {} has format_version {}; expected at most {}: a later release has "
+                    "written it, so upgrade spotps",
                     keys.get_tail_key(), tail.format_version(), kStoreFormatVersion);
 }
 

@@ -69,6 +69,16 @@ TEST(VerifyStoredLogTest, AcceptsEmptyCurrentAndReleasedLogs) {
   }
 }
 
+TEST(VerifyStoredLogTest, RefusesALaterFormatWithoutCallingItDamaged) {
+  const StoreKeys keys("spotps/");
+  std::vector<etcd::KeyValue> entries = make_entries(keys, /*has_checksums=*/true);
+  pb::LogTail tail = *decode_tail(keys, entries.back().value);
+  EXPECT_GT(tail.format_version(), 4U);  // The last one that 0.4.0 and 0.5.0 accept.
+  tail.set_format_version(kStoreFormatVersion + 1);
+  entries.back().value = etcd::serialize_with_checksum(tail);
+  EXPECT_EQ(verify_stored_log(keys, entries).status().code(), ErrorCode::kFailedPrecondition);
+}
+
 TEST(VerifyStoredLogTest, DetectsEveryMissingKey) {
   const StoreKeys keys("spotps/");
   const std::vector<etcd::KeyValue> entries = make_entries(keys, /*has_checksums=*/true);
