@@ -261,3 +261,14 @@ def test_workers_wait_until_submit_converts_the_job(extract_job, start_process, 
                *job_id_arguments)
     worker.wait_for_success()
     job.check_model()
+
+
+def test_resume_keeps_the_earlier_release_out(tmp_path, start_train):
+    """`train` of every release before 0.6.0 refuses a layout.json whose version is not 1."""
+    job = UnfinishedJob("0.2.0", "custom", tmp_path, start_train)
+    layout_path = job.state_directory / "layout.json"
+    assert json.loads(layout_path.read_text())["version"] == 1
+    train = job.start_train()
+    train.read_cluster()
+    train.send_signal(signal.SIGSTOP)
+    assert json.loads(layout_path.read_text())["version"] == 2
