@@ -268,7 +268,8 @@ def test_resume_keeps_the_earlier_release_out(tmp_path, start_train):
     job = UnfinishedJob("0.2.0", "custom", tmp_path, start_train)
     layout_path = job.state_directory / "layout.json"
     assert json.loads(layout_path.read_text())["version"] == 1
-    train = job.start_train()
-    train.read_cluster()
-    train.send_signal(signal.SIGSTOP)
+    # The worker never joins, so the job cannot end and delete the file.
+    arguments = upgrade_jobs.make_train_arguments(job.arguments, 1)
+    start_train(*["sleep 600" if "upgrade_worker" in str(argument) else argument
+                  for argument in arguments]).read_cluster()
     assert json.loads(layout_path.read_text())["version"] == 2
