@@ -4,6 +4,7 @@
 
 #include "models/dcn/feature_mapper.h"
 #include "models/training/normalization.h"
+#include "models/training/row_splitter.h"
 #include "models/unit_reader.h"
 
 namespace spotps::models::dcn {
@@ -35,16 +36,22 @@ void move_repeated_keys_first(Run& run) {
   run.keys = std::move(keys);
 }
 
-// Also sets weight_sum and metrics.
+void add_metrics(const data::ExampleBatch& batch, UnitMetrics& metrics) {
+  metrics.example_count += batch.get_row_count();
+  metrics.bad_row_count += batch.bad_row_count;
+  for (size_t row = 0; row < batch.get_row_count(); ++row) {
+    metrics.label_sum += batch.labels[row];
+    if (batch.get_weight(row) != 0) continue;
+    ++metrics.zero_weight_example_count;
+    metrics.zero_weight_label_sum += batch.labels[row];
+  }
+}
+
+// Also sets weight_sum.
 void normalize_weights(const pb::TrainingSettings& training, Run& run) {
-  UnitMetrics& metrics = run.metrics;
-  metrics = {.example_count = run.get_row_count(), .bad_row_count = run.bad_row_count};
   run.weights.resize(run.get_row_count(), 1);
   for (size_t row = 0; row < run.get_row_count(); ++row) {
     float& weight = run.weights[row];
-    metrics.label_sum += run.labels[row];
-    metrics.zero_weight_example_count += weight == 0;
-    metrics.zero_weight_label_sum += weight == 0 ? run.labels[row] : 0;
     weight = std::min(limit_row_weight(training.weight_limits(), run.labels[row], weight) /
                           training.weight_scale(),
                       kMaxRowWeight);
@@ -57,10 +64,13 @@ class DcnRunBuilder final : public input::RunBuilder {
   explicit DcnRunBuilder(const pb::Workload& workload)
       : workload_(workload),
         value_ranges_(workload.model().value_ranges()),
-        mapper_(workload.model().dcn()) {}
+        mapper_(workload.model().dcn()),
+        splitter_(workload.training().max_copy_weight()) {}
 
   void start_run(uint64_t expected_entry_count) override {
     run_ = std::make_shared<Run>();
+    input_batches_.clear();
+    if (splits_rows()) expected_entry_count = 0;
     run_->key_indexes.reset(expected_entry_count);
     run_->fields.reserve(expected_entry_count);
     run_->values.reserve(expected_entry_count);
@@ -68,15 +78,20 @@ class DcnRunBuilder final : public input::RunBuilder {
   }
 
   void append_batch(const data::ExampleBatch& batch) override {
-    const data::ExampleBatch mapped_batch =
-        mapper_.map_batch(value_ranges_.clamp_batch(batch, clamped_values_), buffers_);
-    collector_.append_batch(mapped_batch, *run_);
-    run_->fields.insert(run_->fields.end(), mapped_batch.fields.begin(), mapped_batch.fields.end());
-    run_->all_labels.insert(run_->all_labels.end(), batch.all_labels.begin(),
-                            batch.all_labels.end());
+    add_metrics(batch, run_->metrics);
+    if (splits_rows()) {
+      input_batches_.emplace_back(batch);
+    } else {
+      append_rows(batch);
+    }
   }
 
   Result<input::PreparedRun> finish_run(input::UnitRange units) override {
+    if (splits_rows()) {
+      append_rows(splitter_.select_copies(input_batches_, units.begin,
+                                          workload_.training().copy_epoch_count()));
+      input_batches_.clear();
+    }
     const std::shared_ptr<Run> run = std::move(run_);
     run->first_unit_index = units.begin;
     run->unit_count = units.get_length();
@@ -91,9 +106,22 @@ class DcnRunBuilder final : public input::RunBuilder {
   }
 
  private:
+  bool splits_rows() const { return workload_.training().copy_epoch_count() > 0; }
+
+  void append_rows(const data::ExampleBatch& batch) {
+    const data::ExampleBatch mapped_batch =
+        mapper_.map_batch(value_ranges_.clamp_batch(batch, clamped_values_), buffers_);
+    collector_.append_batch(mapped_batch, *run_);
+    run_->fields.insert(run_->fields.end(), mapped_batch.fields.begin(), mapped_batch.fields.end());
+    run_->all_labels.insert(run_->all_labels.end(), batch.all_labels.begin(),
+                            batch.all_labels.end());
+  }
+
   const pb::Workload& workload_;
   const ValueRanges value_ranges_;
   const FeatureMapper mapper_;
+  RowSplitter splitter_;
+  std::vector<data::StoredBatch> input_batches_;  // Only if the rows are split.
   std::vector<float> clamped_values_;
   FeatureMapper::Buffers buffers_;
   ExampleCollector collector_;

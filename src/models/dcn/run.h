@@ -17,7 +17,7 @@ struct Run : UnitExamples {
   std::vector<float> all_labels;     // As in ExampleBatch.
   size_t repeated_key_count = 0;     // The keys that occur more than once come first.
   double weight_sum = 0;
-  UnitMetrics metrics;  // Without the loss.
+  UnitMetrics metrics;  // Of the input's rows, before any is split. Without the loss.
 
   std::span<const float> get_all_labels() const { return all_labels.empty() ? labels : all_labels; }
 

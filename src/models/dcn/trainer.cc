@@ -98,7 +98,8 @@ class Trainer final : public UnitTrainer {
     report_logits(unit, gradient_->get_logits(), run.get_all_labels(), run.weights,
                   shape_.get_label_count());
     UnitMetrics metrics = run.metrics;
-    if (run.weight_sum > 0) metrics.loss_sum = loss_sum / run.weight_sum * run.get_row_count();
+    if (run.weight_sum > 0)
+      metrics.loss_sum = loss_sum / run.weight_sum * static_cast<double>(metrics.example_count);
     return metrics;
   }
 

@@ -54,7 +54,8 @@ Result<pb::Workload> plan_linear_job(JobOptions options, const std::string& scra
   // Further epochs would only make its search longer.
   if (options.epoch_count > 2U) options.epoch_count = 2;
   workload.mutable_model()->set_kind(pb::MODEL_LR);
-  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec, &summary));
+  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec, &summary,
+                                      /*may_split_rows=*/true));
   if (!options.accepts_uneven_weights) {
     RETURN_IF_ERROR(check_effective_row_count(workload.manifest().estimated_row_count(),
                                               summary.weight_variance_ratio));
@@ -120,7 +121,30 @@ double find_max_minority_fraction(const LabelSample& sample) {
   return count / std::max(sample.row_count, 1.0);
 }
 
-Status plan_rounds(JobOptions options, RowOrder order, double minority_fraction,
+// Each round reads the whole aggregated log, and trains on its share of the rows' copies.
+Status plan_copy_rounds(JobOptions options, const SampleSummary& summary, pb::Workload& workload,
+                        pb::JobSpec& spec) {
+  constexpr double kMaxReadRowCount = 1e8;
+  const pb::Manifest& manifest = workload.manifest();
+  const auto copy_count = static_cast<double>(summary.row_count);
+  models::dcn::Schedule schedule = models::dcn::plan_schedule(
+      copy_count, manifest.mean_feature_count(), std::nullopt, summary.minority_fraction);
+  const auto copy_epoch_count = static_cast<uint32_t>(
+      std::min(schedule.window_count,
+               kMaxReadRowCount / static_cast<double>(manifest.estimated_row_count())));
+  const uint32_t epoch_count = copy_epoch_count * options.epoch_count.value_or(1);
+  workload.mutable_training()->set_copy_epoch_count(copy_epoch_count);
+  for (pb::TableSpec& table : *spec.mutable_tables())
+    models::dcn::plan_wire_format(copy_count, table);
+  options.admission_count = std::nullopt;
+  RETURN_IF_ERROR(plan_units(options, epoch_count, RowOrder::kShuffle, workload, spec));
+  workload.mutable_training()->set_admission_unit_count(copy_epoch_count);
+  schedule.round_count = schedule.window_count = epoch_count;
+  models::dcn::apply_schedule(schedule, /*has_runs=*/false, spec);
+  return {};
+}
+
+Status plan_rounds(JobOptions options, RowOrder order, const SampleSummary& summary,
                    pb::Workload& workload, pb::JobSpec& spec) {
   const pb::Manifest& manifest = workload.manifest();
   const uint32_t epoch_count = options.epoch_count.value_or(1);
@@ -129,7 +153,7 @@ Status plan_rounds(JobOptions options, RowOrder order, double minority_fraction,
   for (pb::TableSpec& table : *spec.mutable_tables())
     models::dcn::plan_wire_format(row_count, table);
   const models::dcn::Schedule schedule = models::dcn::plan_schedule(
-      row_count, manifest.mean_feature_count(), options.unit_size, minority_fraction);
+      row_count, manifest.mean_feature_count(), options.unit_size, summary.minority_fraction);
   options.unit_size = schedule.unit_row_count;
   options.partition_count = options.partition_count.value_or(schedule.partition_count);
   RETURN_IF_ERROR(plan_units(options, epoch_count, order, workload, spec));
@@ -187,8 +211,10 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
                      is_grouped_by_column(workload.manifest(), summary.validation, network));
   }
   *workload.mutable_model()->mutable_dcn() = std::move(network);
-  return plan_rounds(options, is_shuffled ? RowOrder::kShuffle : RowOrder::kTime,
-                     summary.minority_fraction, workload, spec);
+  if (workload.training().max_copy_weight() > 0)
+    return plan_copy_rounds(options, summary, workload, spec);
+  return plan_rounds(options, is_shuffled ? RowOrder::kShuffle : RowOrder::kTime, summary, workload,
+                     spec);
 }
 
 }  // namespace spotps::submit

@@ -192,7 +192,8 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
   workload.mutable_training()->set_max_copy_weight(max_copy_weight);
   if (summary != nullptr) {
     *summary = {measure_weight_variance_ratio(sample, weight_limits),
-                measure_minority_fraction(sample), sample_options.validation};
+                measure_minority_fraction(sample), sample.input_row_count,
+                sample_options.validation};
   }
   std::vector<float> weights = limit_weight_shares(sample);
   if (options.optimizer == "sgd") {

@@ -11,6 +11,7 @@ namespace spotps::submit {
 struct SampleSummary {
   float weight_variance_ratio = 0;         // The result of measure_weight_variance_ratio.
   double minority_fraction = 0;            // The result of measure_minority_fraction.
+  size_t row_count = 0;                    // Of the input's sample, after any rows are split.
   std::optional<pb::Manifest> validation;  // Unless it has training rows.
 };
 

@@ -23,7 +23,7 @@ def predict_rows(job, rows):
 
 
 def measure_loss(job, rows):
-    return compute_log_loss(predict_rows(job, rows), rows["label"])
+    return compute_log_loss(predict_rows(job, rows).clip(1e-7, 1 - 1e-7), rows["label"])
 
 
 def draw_day(seed, date, versions=(1, 2, 3), row_count=40_000):

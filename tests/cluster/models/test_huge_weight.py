@@ -29,12 +29,9 @@ def test_one_huge_weight_does_not_ruin_the_model(tmp_path, model, optimizer, row
     assert compute_loss(1e6) < 1.015 * compute_loss(1)
 
 
-@pytest.mark.parametrize("model, cardinalities, epoch_count", [
-    ("lr", (5, 8), 50), ("lr", (50, 200, 20), 50), ("lr", (50, 200, 20), 1),
-    ("fm", (50, 200, 20), 1)])
-def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, model, cardinalities,
-                                                               epoch_count):
-    """The values have Zipf frequencies, so one row has about half of all events."""
+def write_aggregated_log(path, cardinalities):
+    """Returns the labels and the counts. The values have Zipf frequencies, so one row has about
+    half of all events."""
     generator = np.random.default_rng(1)
     events = [np.minimum(generator.zipf(3, 300_000), count) - 1 for count in cardinalities]
     scores = sum(generator.normal(0, 0.6, count)[values]
@@ -42,11 +39,28 @@ def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, model, 
     events.append((generator.random(300_000) < compute_sigmoid(scores - 3)).astype(int))
     cells, counts = np.unique(np.stack(events), axis=1, return_counts=True)
     rows = {f"c{index}": values for index, values in enumerate(cells[:-1])}
-    path = write_csv(tmp_path / "data.csv", rows | {"label": cells[-1], "w": counts})
-    job = FinishedJob(tmp_path / "out", "--data", path, "--weight-column", "w",
-                      "--model", model, "--epochs", epoch_count)
-    assert job.predict_rows(path) @ counts == pytest.approx(cells[-1] @ counts, rel=0.1)
-    assert job.read_report()["example_count"] == epoch_count * len(counts)
+    write_csv(path, rows | {"label": cells[-1], "w": counts})
+    return cells[-1], counts
+
+
+@pytest.mark.parametrize("cardinalities, arguments", [
+    ((5, 8), ["--epochs=50"]), ((50, 200, 20), ["--epochs=50"]), ((50, 200, 20), []),
+    ((50, 200, 20), ["--model=fm"]), ((50, 200, 20), ["--model=dcn", "--hidden-units=32,16"]),
+    pytest.param((50, 200, 20), ["--unit-size=256"], marks=pytest.mark.xfail(
+        strict=False, raises=AssertionError,
+        reason="journal/bugs/dominant-counts-need-epochs.md"))])
+def test_counts_of_an_aggregated_log_keep_the_model_calibrated(tmp_path, cardinalities, arguments):
+    """--unit-size stands for a log that is too large for one unit."""
+    path = tmp_path / "data.csv"
+    labels, counts = write_aggregated_log(path, cardinalities)
+    job = FinishedJob(tmp_path / "out", "--data", path, "--weight-column", "w", *arguments)
+    assert job.predict_rows(path) @ counts == pytest.approx(labels @ counts, rel=0.1)
+
+
+def test_report_counts_the_rows_of_an_aggregated_log_and_not_their_copies(tmp_path):
+    labels, _ = write_aggregated_log(tmp_path / "data.csv", (50, 200, 20))
+    job = FinishedJob(tmp_path / "out", "--data", tmp_path / "data.csv", "--weight-column", "w")
+    assert job.read_report()["example_count"] == len(labels)
 
 
 def write_heavy_rows(path):
