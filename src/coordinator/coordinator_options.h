@@ -22,13 +22,19 @@ struct LogOptions {
   base::Duration max_group_interval = std::chrono::milliseconds(10);
   // A batch is closed by the first record that takes it past this size.
   size_t max_batch_bytes = size_t{128} << 10;
-  // The log is truncated when at least this many batches can be removed.
+  // The log is truncated when at least this many batches, or max_replay_bytes, can be removed.
   size_t min_truncated_batch_count = 256;
   // A truncation ends at the first batch that takes its history page past this many units.
   size_t history_page_unit_count = 32768;
+  // One turn of the event loop replays or parses batches of about this size at most.
+  size_t max_replay_bytes = size_t{4} << 20;
+  // Grants stop while the batches exceed this size, which must be well above
+  // ServerOptions::checkpoint_log_bytes, unless no truncation succeeds for truncation_timeout.
+  uint64_t max_retained_bytes = uint64_t{256} << 20;
+  base::Duration truncation_timeout = std::chrono::minutes(10);
   // A job pauses when its history and batches exceed this: 3/4 of etcd's default quota.
   uint64_t max_stored_bytes = uint64_t{3} << 29;
-  // The store is compacted after this many transactions.
+  // The store is compacted after this many transactions, and after truncating max_retained_bytes.
   size_t compaction_write_count = 2000;
 };
 

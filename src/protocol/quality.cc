@@ -17,6 +17,105 @@ constexpr int kDecileCount = 10;
 constexpr uint64_t kSampledUnitCount = 512;
 constexpr int kPeriodCount = 32;
 
+using IndexedBins = std::vector<std::pair<int32_t, PredictionBin>>;
+
+void add_label_sums(const pb::LabelQuality& added, pb::LabelQuality& totals) {
+  totals.set_example_count(totals.example_count() + added.example_count());
+  totals.set_weight_sum(totals.weight_sum() + added.weight_sum());
+  totals.set_label_sum(totals.label_sum() + added.label_sum());
+  totals.set_prediction_sum(totals.prediction_sum() + added.prediction_sum());
+  totals.set_loss_sum(totals.loss_sum() + added.loss_sum());
+}
+
+// The bins of a malformed message may be in any order.
+IndexedBins decode_bins(const pb::LabelQuality& message) {
+  const int bin_count =
+      std::min({message.bin_index_steps_size(), message.bin_example_counts_size(),
+                message.bin_positive_weights_size(), message.bin_negative_weights_size(),
+                message.bin_prediction_sums_size()});
+  IndexedBins bins(bin_count);
+  uint32_t bin_index = 0;
+  for (int index = 0; index < bin_count; ++index) {
+    bin_index += static_cast<uint32_t>(message.bin_index_steps(index));
+    bins[index] = {static_cast<int32_t>(bin_index),
+                   {message.bin_example_counts(index), message.bin_positive_weights(index),
+                    message.bin_negative_weights(index), message.bin_prediction_sums(index)}};
+  }
+  return bins;
+}
+
+void encode_bins(const IndexedBins& bins, pb::LabelQuality& message) {
+  const auto bin_count = static_cast<int>(bins.size());
+  message.mutable_bin_index_steps()->Resize(bin_count, 0);
+  message.mutable_bin_example_counts()->Resize(bin_count, 0);
+  message.mutable_bin_positive_weights()->Resize(bin_count, 0);
+  message.mutable_bin_negative_weights()->Resize(bin_count, 0);
+  message.mutable_bin_prediction_sums()->Resize(bin_count, 0);
+  int64_t previous_index = 0;
+  for (int position = 0; position < bin_count; ++position) {
+    const auto& [index, bin] = bins[position];
+    message.set_bin_index_steps(position, index - std::exchange(previous_index, index));
+    message.set_bin_example_counts(position, bin.example_count);
+    message.set_bin_positive_weights(position, static_cast<float>(bin.positive_weight));
+    message.set_bin_negative_weights(position, static_cast<float>(bin.negative_weight));
+    message.set_bin_prediction_sums(position, static_cast<float>(bin.prediction_sum));
+  }
+}
+
+// Shifts the indexes of ascending bins, and sums the bins that then have the same index.
+void coalesce_bins(uint32_t shift, IndexedBins& bins) {
+  size_t bin_count = 0;
+  for (const auto& [index, bin] : bins) {
+    if (bin_count > 0 && bins[bin_count - 1].first == index >> shift) {
+      bins[bin_count - 1].second.add_bin(bin);
+    } else {
+      bins[bin_count++] = {index >> shift, bin};
+    }
+  }
+  bins.resize(bin_count);
+}
+
+// Has the result of a LabelAccumulator, without its hashing and sorting: every coordinator and
+// server runs this on its event loop, for each label and slice of each validation commit.
+void merge_label(const pb::LabelQuality& added, size_t max_bin_count, pb::LabelQuality& totals) {
+  constexpr auto kIndex = &IndexedBins::value_type::first;
+  add_label_sums(added, totals);
+  IndexedBins added_bins = decode_bins(added);
+  if (added_bins.empty()) return;
+  if (!std::ranges::is_sorted(added_bins, {}, kIndex))
+    std::ranges::stable_sort(added_bins, {}, kIndex);
+  IndexedBins total_bins = decode_bins(totals);
+  const uint32_t added_shift = std::min(added.bin_shift(), kMaxBinShift);
+  uint32_t shift = std::max(added_shift, totals.bin_shift());
+  coalesce_bins(shift - added_shift, added_bins);
+  if (shift > totals.bin_shift()) coalesce_bins(shift - totals.bin_shift(), total_bins);
+  IndexedBins bins(total_bins.size() + added_bins.size());
+  std::ranges::merge(total_bins, added_bins, bins.begin(), {}, kIndex, kIndex);
+  coalesce_bins(0, bins);
+  for (; bins.size() > max_bin_count; ++shift) coalesce_bins(1, bins);
+  totals.set_bin_shift(shift);
+  encode_bins(bins, totals);
+}
+
+void merge_labels(const google::protobuf::RepeatedPtrField<pb::LabelQuality>& added,
+                  size_t max_bin_count,
+                  google::protobuf::RepeatedPtrField<pb::LabelQuality>& totals) {
+  while (totals.size() < added.size()) totals.Add();
+  for (int index = 0; index < added.size(); ++index)
+    merge_label(added[index], max_bin_count, totals[index]);
+}
+
+pb::SliceQuality& find_or_add_slice(const std::string& value, pb::Quality& quality) {
+  auto& slices = *quality.mutable_slices();
+  const auto index = static_cast<int>(
+      std::ranges::lower_bound(slices, value, {}, &pb::SliceQuality::value) - slices.begin());
+  if (index == slices.size() || slices[index].value() != value) {
+    slices.Add()->set_value(value);
+    std::rotate(slices.pointer_begin() + index, slices.pointer_end() - 1, slices.pointer_end());
+  }
+  return slices[index];
+}
+
 void reserve_labels(size_t label_count, size_t max_bin_count, QualityAccumulator::Labels& labels) {
   while (labels.size() < label_count) labels.emplace_back(max_bin_count);
 }
@@ -68,22 +167,9 @@ void LabelAccumulator::add_label(const ScoredLabel& scored) {
 }
 
 void LabelAccumulator::add_message(const pb::LabelQuality& message) {
-  totals_.set_example_count(totals_.example_count() + message.example_count());
-  totals_.set_weight_sum(totals_.weight_sum() + message.weight_sum());
-  totals_.set_label_sum(totals_.label_sum() + message.label_sum());
-  totals_.set_prediction_sum(totals_.prediction_sum() + message.prediction_sum());
-  totals_.set_loss_sum(totals_.loss_sum() + message.loss_sum());
-  const int bin_count =
-      std::min({message.bin_index_steps_size(), message.bin_example_counts_size(),
-                message.bin_positive_weights_size(), message.bin_negative_weights_size(),
-                message.bin_prediction_sums_size()});
-  uint32_t bin_index = 0;
-  for (int index = 0; index < bin_count; ++index) {
-    bin_index += static_cast<uint32_t>(message.bin_index_steps(index));
-    add_bin(static_cast<int32_t>(bin_index), std::min(message.bin_shift(), kMaxBinShift),
-            {message.bin_example_counts(index), message.bin_positive_weights(index),
-             message.bin_negative_weights(index), message.bin_prediction_sums(index)});
-  }
+  add_label_sums(message, totals_);
+  for (const auto& [index, bin] : decode_bins(message))
+    add_bin(index, std::min(message.bin_shift(), kMaxBinShift), bin);
 }
 
 void LabelAccumulator::add_bin(int32_t index, uint32_t shift, const PredictionBin& bin) {
@@ -109,14 +195,7 @@ std::vector<std::pair<int32_t, PredictionBin>> LabelAccumulator::list_bins() con
 
 pb::LabelQuality LabelAccumulator::make_message() const {
   pb::LabelQuality message = totals_;
-  int64_t previous_index = 0;
-  for (const auto& [index, bin] : list_bins()) {
-    message.add_bin_index_steps(index - std::exchange(previous_index, index));
-    message.add_bin_example_counts(bin.example_count);
-    message.add_bin_positive_weights(static_cast<float>(bin.positive_weight));
-    message.add_bin_negative_weights(static_cast<float>(bin.negative_weight));
-    message.add_bin_prediction_sums(static_cast<float>(bin.prediction_sum));
-  }
+  encode_bins(list_bins(), message);
   return message;
 }
 
@@ -194,10 +273,20 @@ pb::Quality QualityAccumulator::make_message() const {
 }
 
 void add_logged_quality(const pb::Quality& added, pb::Quality& totals) {
-  QualityAccumulator sum(kLoggedResolution);
-  sum.add_message(totals);
-  sum.add_message(added);
-  totals = sum.make_message();
+  totals.set_row_count(totals.row_count() + added.row_count());
+  merge_labels(added.labels(), kLoggedResolution.bin_count, *totals.mutable_labels());
+  for (const pb::SliceQuality& slice : added.slices()) {
+    merge_labels(slice.labels(), kLoggedResolution.slice_bin_count,
+                 *find_or_add_slice(slice.value(), totals).mutable_labels());
+  }
+  totals.set_moment_example_count(totals.moment_example_count() + added.moment_example_count());
+  for (int index = 0; index < added.moments_size(); ++index) {
+    if (index == totals.moments_size()) totals.add_moments();
+    LabelMoments moments;
+    moments.add_message(totals.moments(index));
+    moments.add_message(added.moments(index));
+    *totals.mutable_moments(index) = moments.make_message();
+  }
 }
 
 bool is_quality_sampled(uint64_t unit_index, uint64_t job_unit_count) {

@@ -108,7 +108,7 @@ class QualityAccumulator {
   uint64_t moment_example_count_ = 0;
 };
 
-// Adds to totals at kLoggedResolution.
+// Adds to totals at kLoggedResolution. It visits only the labels and slices that added has.
 void add_logged_quality(const pb::Quality& added, pb::Quality& totals);
 
 // Whether the predictions of this training unit are measured.

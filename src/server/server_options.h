@@ -62,6 +62,8 @@ struct ServerOptions {
   uint64_t checkpoint_batch_count = 100'000;
   base::Duration checkpoint_interval = std::chrono::minutes(10);
   uint64_t checkpoint_wal_bytes = uint64_t{512} << 20;
+  // Every replica is also checkpointed after each such size of log batches.
+  uint64_t checkpoint_log_bytes = uint64_t{64} << 20;
 
   uint64_t wal_segment_bytes = uint64_t{32} << 20;
   // The WAL writes to up to wal_stream_count segments at once. While a write is in flight, another

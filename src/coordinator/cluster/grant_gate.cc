@@ -97,6 +97,12 @@ std::string GrantGate::find_pause_reason() const {
   for (std::string& reason : list_overload_reasons()) {
     if (!reason.empty()) return std::move(reason);
   }
+  if (log_.is_awaiting_truncation()) {
+    return fmt::format("waiting for the servers' {}, so that the commit log ({} MiB) is truncated",
+                       log_.get_pending_state().count_under_replicated_shards() > 0 ? "shard copies"
+                                                                                    : "checkpoints",
+                       log_.get_cache().get_batch_bytes() >> 20);
+  }
   return {};
 }
 

@@ -199,9 +199,7 @@ void OperatorService::send_history(net::ConnectionId connection, const pb::Messa
                  protocol::count_restored_units(cache.get_state().get_spec()),
                  cache.get_state().get_committed_unit_count());
   if (unit_index >= cache.get_base_state().get_committed_unit_count()) {
-    const protocol::LogIndex last_index = std::min(
-        cache.get_tail_index(),
-        find_batch_by_unit_count(cache, unit_index + context_.options.log.history_page_unit_count));
+    const protocol::LogIndex last_index = find_page_end(cache, context_.options.log, unit_index);
     return send_history_page(connection, protocol::make_reply(request), unit_index,
                              list_cached_units(cache, unit_index, last_index));
   }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include <algorithm>
 #include <bit>
 
 #include "etcd/value_checksum.h"
@@ -101,6 +102,14 @@ protocol::LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit
     }
   }
   return begin;
+}
+
+protocol::LogIndex find_page_end(const LogCache& cache, const LogOptions& options,
+                                 uint64_t first_unit_index) {
+  const protocol::LogIndex first_index = find_batch_by_unit_count(cache, first_unit_index + 1);
+  return std::min(
+      {cache.get_tail_index(), cache.find_batch_by_size(first_index, options.max_replay_bytes),
+       find_batch_by_unit_count(cache, first_unit_index + options.history_page_unit_count)});
 }
 
 pb::HistoryReply list_cached_units(const LogCache& cache, uint64_t first_unit_index,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/coordinator_options.h"
 #include "coordinator/log/log_cache.h"
 #include "coordinator/log/store_keys.h"
 #include "etcd/key_value_store.h"
@@ -13,6 +14,11 @@ namespace spotps::coordinator {
 
 // Returns the first cached batch after which unit_count units are committed, or the tail index + 1.
 protocol::LogIndex find_batch_by_unit_count(const LogCache& cache, uint64_t unit_count);
+
+// Returns the last cached batch of a page that starts at first_unit_index, which must not be
+// truncated. The page ends at options.history_page_unit_count or options.max_replay_bytes.
+protocol::LogIndex find_page_end(const LogCache& cache, const LogOptions& options,
+                                 uint64_t first_unit_index);
 
 // Returns the units from first_unit_index up to the end of batch last_index. Requires that
 // first_unit_index is not truncated.

@@ -27,13 +27,18 @@ class LogCache {
   }
 
   // Returns the total size of the batches.
-  uint64_t get_batch_bytes() const { return batch_bytes_; }
+  uint64_t get_batch_bytes() const { return appended_bytes_ - truncated_bytes_; }
+
+  // Returns the first batch at which those from first_index reach byte_count, or the tail index
+  // + 1. Requires get_base_index() < first_index.
+  protocol::LogIndex find_batch_by_size(protocol::LogIndex first_index, uint64_t byte_count) const;
 
   // Returns the log hash after batch index, unless it is truncated or beyond the tail.
   std::optional<uint64_t> find_hash(protocol::LogIndex index) const;
 
-  // Returns the state after batch index. Requires get_base_index() <= index <= get_tail_index().
-  protocol::JobState compute_state(protocol::LogIndex index) const;
+  // Advances state, which is the base state or a later one of this log, to batch index. Requires
+  // index <= get_tail_index(). See LogOptions::max_replay_bytes.
+  void replay_batches(protocol::LogIndex index, protocol::JobState& state) const;
 
   // Returns kDataLoss unless batch follows the tail.
   Status append_batch(std::string batch);
@@ -51,6 +56,7 @@ class LogCache {
     std::string batch;
     uint64_t hash = 0;
     uint64_t committed_unit_count = 0;
+    uint64_t end_offset = 0;  // appended_bytes_ after this batch.
   };
 
   const Entry& get_entry(protocol::LogIndex index) const {
@@ -60,7 +66,8 @@ class LogCache {
   protocol::JobState base_state_;
   protocol::JobState state_;
   std::deque<Entry> entries_;
-  uint64_t batch_bytes_ = 0;
+  uint64_t appended_bytes_ = 0;
+  uint64_t truncated_bytes_ = 0;
   pb::LogTail tail_;
   std::string tail_value_;
 };

@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "coordinator/log/stored_values.h"
 
 namespace spotps::coordinator {
 namespace {
 
+constexpr size_t kMinReadEntryCount = 2;  // The second batch confirms the hash of the first.
 constexpr size_t kMaxReadEntryCount = 256;
 
 }  // namespace
@@ -24,18 +27,24 @@ void LogFollower::tick() {
 }
 
 void LogFollower::read_suffix() {
-  read_ranges(keys_.get_suffix_ranges(cache_.get_tail_index() + 1, kMaxReadEntryCount),
-              &LogFollower::apply_suffix);
+  // The latest batch predicts the size of the next ones.
+  const size_t batch_bytes = cache_.get_tail_index() > cache_.get_base_index()
+                                 ? cache_.get_batch(cache_.get_tail_index()).size()
+                                 : context_.options.log.max_batch_bytes;
+  const size_t batch_count = std::clamp(context_.options.log.max_replay_bytes / batch_bytes,
+                                        kMinReadEntryCount, kMaxReadEntryCount);
+  read_ranges(keys_.get_suffix_ranges(cache_.get_tail_index() + 1, batch_count),
+              [this, batch_count](auto& entries) { return apply_suffix(entries, batch_count); });
 }
 
-void LogFollower::read_ranges(std::vector<etcd::KeyRange> ranges, ApplyFunction apply) {
+void LogFollower::read_ranges(std::vector<etcd::KeyRange> ranges, const ApplyFunction& apply) {
   const base::TimePoint read_time = context_.get_running_time();
   next_read_time_ = read_time + kStoreRepeatInterval;
   auto handle_entries = [this, apply, read_time, tail_index = cache_.get_tail_index()](
                             Result<std::vector<etcd::KeyValue>> entries) {
     if (tail_index != cache_.get_tail_index()) return;  // A repeated read returned first.
     next_read_time_ = context_.get_running_time() + rpc::kHeartbeatInterval / 2;
-    if (entries.ok()) continue_after((this->*apply)(*entries), read_time);
+    if (entries.ok()) continue_after(apply(*entries), read_time);
   };
   context_.store.read_ranges(std::move(ranges), kMaxReadEntryCount, guard_.wrap(handle_entries));
 }
@@ -50,7 +59,7 @@ void LogFollower::continue_after(const Result<Progress>& progress, base::TimePoi
   } else if (*progress == Progress::kMoreBatches) {
     read_suffix();
   } else if (*progress == Progress::kNeedsBase) {
-    read_ranges({keys_.get_base_range()}, &LogFollower::apply_base);
+    read_ranges({keys_.get_base_range()}, std::bind_front(&LogFollower::apply_base, this));
   }
 }
 
@@ -66,7 +75,8 @@ Result<LogFollower::Progress> LogFollower::retry_damaged_read(const Status& erro
   return error;
 }
 
-Result<LogFollower::Progress> LogFollower::apply_suffix(std::vector<etcd::KeyValue>& entries) {
+Result<LogFollower::Progress> LogFollower::apply_suffix(std::vector<etcd::KeyValue>& entries,
+                                                        size_t batch_count) {
   if (entries.empty() && cache_.get_tail_index() == 0) return Progress::kCaughtUp;
   if (entries.empty() || entries.back().key != keys_.get_tail_key()) {
     const Status error =
@@ -83,7 +93,7 @@ Result<LogFollower::Progress> LogFollower::apply_suffix(std::vector<etcd::KeyVal
   if (batches.front().key != keys_.get_batch_key(first_index)) return Progress::kNeedsBase;
   // A batch is applied only once its successor or the tail has confirmed its hash.
   const bool has_more =
-      batches.size() == kMaxReadEntryCount && first_index + batches.size() <= tail->log_index();
+      batches.size() == batch_count && first_index + batches.size() <= tail->log_index();
   const Status error = verify_hash_chain(keys_, batches, first_index, has_more ? nullptr : &*tail);
   if (!error.ok()) return retry_damaged_read(error);
   for (etcd::KeyValue& batch : batches.first(batches.size() - (has_more ? 1 : 0))) {
@@ -105,7 +115,12 @@ Result<LogFollower::Progress> LogFollower::apply_tail(pb::LogTail tail, std::str
   }
   if (tail.write_count() < cache_.get_tail().write_count()) return Progress::kOutdatedRead;
   if (tail.base_index() > cache_.get_base_index()) {
-    cache_.set_base_state(cache_.compute_state(tail.base_index()));
+    protocol::JobState base_state = cache_.get_base_state();
+    const protocol::LogIndex step_end_index = cache_.find_batch_by_size(
+        cache_.get_base_index() + 1, context_.options.log.max_replay_bytes);
+    cache_.replay_batches(std::min(tail.base_index(), step_end_index), base_state);
+    cache_.set_base_state(std::move(base_state));
+    if (tail.base_index() > cache_.get_base_index()) return Progress::kMoreBatches;
   }
   cache_.set_tail(std::move(tail), std::move(tail_value));
   return Progress::kCaughtUp;

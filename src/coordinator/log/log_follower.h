@@ -24,13 +24,13 @@ class LogFollower {
 
  private:
   enum class Progress { kCaughtUp, kMoreBatches, kNeedsBase, kOutdatedRead };
-  using ApplyFunction = Result<Progress> (LogFollower::*)(std::vector<etcd::KeyValue>&);
+  using ApplyFunction = std::function<Result<Progress>(std::vector<etcd::KeyValue>&)>;
 
   void read_suffix();
-  void read_ranges(std::vector<etcd::KeyRange> ranges, ApplyFunction apply);
+  void read_ranges(std::vector<etcd::KeyRange> ranges, const ApplyFunction& apply);
   void continue_after(const Result<Progress>& progress, base::TimePoint read_time);
   Result<Progress> retry_damaged_read(const Status& error);
-  Result<Progress> apply_suffix(std::vector<etcd::KeyValue>& entries);
+  Result<Progress> apply_suffix(std::vector<etcd::KeyValue>& entries, size_t batch_count);
   Result<Progress> apply_tail(pb::LogTail tail, std::string tail_value);
   Result<Progress> apply_base(std::vector<etcd::KeyValue>& entries);
 

@@ -161,7 +161,10 @@ void LogWriter::pause_job_if_store_is_full() {
   const uint64_t byte_count =
       cache_.get_tail().history_bytes() + cache_.get_batch_bytes() +
       kBatchOverheadBytes * (cache_.get_tail_index() - cache_.get_base_index());
-  if (byte_count <= context_.options.log.max_stored_bytes || !is_job_running()) return;
+  if (byte_count <= context_.options.log.max_stored_bytes || !is_job_running() ||
+      is_awaiting_truncation()) {
+    return;
+  }
   pause_job(fmt::format(
       "its commit log has {} bytes, {} of them for the history of {} units, and at most {} fit "
       "etcd's quota. Restore any under-replicated shard, or cancel the job and use larger units",
@@ -169,7 +172,14 @@ void LogWriter::pause_job_if_store_is_full() {
       context_.options.log.max_stored_bytes));
 }
 
+bool LogWriter::is_awaiting_truncation() const {
+  return cache_.get_batch_bytes() > context_.options.log.max_retained_bytes &&
+         context_.get_time_since(truncation_time_) < context_.options.log.truncation_timeout;
+}
+
 void LogWriter::tick() {
+  if (cache_.get_batch_bytes() <= context_.options.log.max_retained_bytes || !is_job_running())
+    truncation_time_ = context_.get_running_time();
   pause_job_if_store_is_full();
   if (is_writing_) {
     if (context_.get_running_time() >= repeat_time_) send_transaction();
@@ -209,7 +219,10 @@ void LogWriter::start_due_write() {
     if (is_group_incomplete()) closed_writes_.emplace_back().tail = provisional_write_->tail;
     return start_write();
   }
-  if (closed_writes_.empty() && open_batch_.records().empty() && open_tasks_.empty()) return;
+  if (closed_writes_.empty() && open_batch_.records().empty() && open_tasks_.empty() &&
+      !(is_awaiting_truncation() && is_truncation_due())) {
+    return;
+  }
   const base::Duration delay =
       context_.options.log.max_group_interval - context_.get_time_since(write_start_time_);
   if (delay <= base::Duration::zero() || !is_group_incomplete()) return start_write();
@@ -267,24 +280,37 @@ void LogWriter::build_transaction(Write& write) {
   transaction.puts.push_back({keys_.get_tail_key(), etcd::serialize_with_checksum(write.tail)});
 }
 
-void LogWriter::plan_truncation(Write& write) {
+bool LogWriter::is_truncation_due() const {
   const LogOptions& options = context_.options.log;
-  const uint64_t base_unit_count = cache_.get_base_state().get_committed_unit_count();
+  const protocol::LogIndex index =
+      oversized_replay_ ? oversized_replay_->state.get_log_index() : cache_.get_base_index();
   const protocol::LogIndex limit = std::min(truncation_limit_, cache_.get_tail_index());
-  if (limit < cache_.get_base_index() + std::max<size_t>(options.min_truncated_batch_count, 1)) {
-    return;
-  }
-  const protocol::LogIndex page_end_index =
-      find_batch_by_unit_count(cache_, base_unit_count + options.history_page_unit_count);
-  const protocol::LogIndex index = std::min(limit, std::max(page_end_index, retry_index_));
-  protocol::JobState base_state = cache_.compute_state(index);
+  return limit >= std::min(index + std::max<size_t>(options.min_truncated_batch_count, 1),
+                           cache_.find_batch_by_size(index + 1, options.max_replay_bytes));
+}
+
+void LogWriter::plan_truncation(Write& write) {
+  if (!is_truncation_due()) return;
+  const LogOptions& options = context_.options.log;
+  Replay replay = oversized_replay_ ? *std::exchange(oversized_replay_, std::nullopt)
+                                    : Replay{.state = cache_.get_base_state()};
+  const uint64_t unit_count = replay.state.get_committed_unit_count();
+  const protocol::LogIndex index = std::min(
+      {truncation_limit_, cache_.get_tail_index(),
+       cache_.find_batch_by_size(replay.state.get_log_index() + 1, options.max_replay_bytes),
+       find_batch_by_unit_count(cache_, unit_count + options.history_page_unit_count)});
+  protocol::JobState& base_state = replay.state;
+  cache_.replay_batches(index, base_state);
+  replay.units.MergeFrom(list_cached_units(cache_, unit_count, index));
   std::string encoded_state = encode_base_state(base_state);
-  std::string page = encode_history_page(list_cached_units(cache_, base_unit_count, index));
-  if (encoded_state.size() + page.size() + write.batch.size() > context_.max_transaction_bytes) {
+  const size_t byte_count = encoded_state.size() + write.batch.size();
+  std::string page =
+      byte_count > context_.max_transaction_bytes ? "" : encode_history_page(replay.units);
+  if (byte_count + page.size() > context_.max_transaction_bytes) {
     spdlog::warn("the log is not truncated at batch {}: its base state has {} bytes", index,
                  encoded_state.size());
     truncation_limit_ = 0;
-    retry_index_ = 2 * index - cache_.get_base_index();  // A later base state may be smaller.
+    oversized_replay_ = std::move(replay);
     return;
   }
   write.transaction.puts.push_back({keys_.get_base_key(), std::move(encoded_state)});
@@ -361,11 +387,19 @@ void LogWriter::finish_write() {
 
 void LogWriter::cache_write(Write& write) {
   if (!write.batch.empty()) SPOTPS_CHECK(cache_.append_batch(std::move(write.batch)).ok());
-  if (write.base_state) cache_.set_base_state(*std::move(write.base_state));
+  if (write.base_state) {
+    const uint64_t previous_bytes = cache_.get_batch_bytes();
+    cache_.set_base_state(*std::move(write.base_state));
+    uncompacted_bytes_ += previous_bytes - cache_.get_batch_bytes();
+    truncation_time_ = context_.get_running_time();
+    oversized_replay_.reset();
+  }
   if (get_durable_state().get_created_index() == pending_state_.get_created_index()) {
     replaced_state_.reset();
   }
-  if (write.tail.write_count() % context_.options.log.compaction_write_count == 0) {
+  if (write.tail.write_count() % context_.options.log.compaction_write_count == 0 ||
+      uncompacted_bytes_ >= context_.options.log.max_retained_bytes) {
+    uncompacted_bytes_ = 0;
     context_.store.compact();
   }
   cache_.set_tail(std::move(write.tail), std::move(write.transaction.puts.back().value));

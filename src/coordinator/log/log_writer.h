@@ -7,6 +7,7 @@
 #include "coordinator/coordinator_context.h"
 #include "coordinator/log/log_cache.h"
 #include "coordinator/log/store_keys.h"
+#include "protocol/messages.pb.h"
 
 namespace spotps::coordinator {
 
@@ -70,6 +71,9 @@ class LogWriter {
   // Allows batches up to index to be replaced by a base state.
   void allow_truncation(protocol::LogIndex index) { truncation_limit_ = index; }
 
+  // Returns whether grants must wait for a truncation. See LogOptions::max_retained_bytes.
+  bool is_awaiting_truncation() const;
+
   // Returns an error while one transaction has had no known result for at least timeout.
   Status check_progress(base::Duration timeout) const;
 
@@ -89,6 +93,12 @@ class LogWriter {
     etcd::Transaction transaction;
   };
 
+  // A candidate for the base state, and the units that were committed since the stored one.
+  struct Replay {
+    protocol::JobState state;
+    pb::HistoryReply units;
+  };
+
   base::Duration measure_paused_time() const;
   void start_term();
   void pause_job_if_store_is_full();
@@ -100,6 +110,7 @@ class LogWriter {
   bool is_group_incomplete() const;
   void start_write();
   void build_transaction(Write& write);
+  bool is_truncation_due() const;
   void plan_truncation(Write& write);
   void send_transaction();
   void handle_result(const Result<etcd::TransactionResult>& result);
@@ -130,7 +141,11 @@ class LogWriter {
   base::Duration confirmed_paused_time_{};
   Status last_error_;
   protocol::LogIndex truncation_limit_ = 0;
-  protocol::LogIndex retry_index_ = 0;  // The next to try after a base state was too large.
+  // Too large for a transaction. A later base state may be smaller, so the next step continues it.
+  std::optional<Replay> oversized_replay_;
+  // The last truncation, or the last time at which no running job needed one.
+  base::TimePoint truncation_time_ = context_.get_running_time();
+  uint64_t uncompacted_bytes_ = 0;  // Of the batches that were truncated since a compaction.
   CallbackGuard guard_;
 };
 

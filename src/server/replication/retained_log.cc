@@ -31,6 +31,7 @@ Status RetainedLog::install_base_state(const pb::EncodedJobState& encoded) {
 
 Result<pb::LogBatch> RetainedLog::append_batch(std::string_view serialized_batch) {
   ASSIGN_OR_RETURN(pb::LogBatch batch, state_.apply_batch(serialized_batch));
+  received_bytes_ += serialized_batch.size();
   if (state_.get_phase() == pb::PHASE_NO_JOB || state_.get_created_index() == batch.index()) {
     reset_entries();
     return batch;
@@ -66,6 +67,7 @@ LogEntry RetainedLog::make_entry() const {
 }
 
 void RetainedLog::reset_entries() {
+  received_bytes_ = 0;
   entries_.assign(1, make_entry());
   commit_indexes_.clear();
   term_nonces_ = {state_.get_term().nonce()};

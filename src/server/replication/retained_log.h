@@ -60,6 +60,9 @@ class RetainedLog {
     return state_.get_attempt_outcome(attempt_id) != protocol::AttemptOutcome::kUndecided;
   }
 
+  // Returns the total size of the batches since the job's start or the last base state.
+  uint64_t get_received_bytes() const { return received_bytes_; }
+
   Status install_base_state(const pb::EncodedJobState& encoded);
 
   // Returns kDataLoss, and changes nothing, unless the batch continues this log.
@@ -76,6 +79,7 @@ class RetainedLog {
   std::deque<LogEntry> entries_;
   absl::flat_hash_map<protocol::AttemptId, protocol::LogIndex> commit_indexes_;
   absl::flat_hash_set<uint64_t> term_nonces_;
+  uint64_t received_bytes_ = 0;
 };
 
 }  // namespace spotps::server

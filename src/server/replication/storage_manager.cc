@@ -155,7 +155,17 @@ void StorageManager::run_maintenance(uint32_t disk_server_count) {
   if (!is_memory_exhausted()) sufficient_memory_time_ = context_.now();
   has_lacked_memory_ |= has_lasting_memory_shortage();
   release_wal_segments();
+  update_log_due_index();
   start_operations();
+}
+
+void StorageManager::update_log_due_index() {
+  const RetainedLog& log = replicas_.get_log();
+  if (log.get_received_bytes() < log_due_bytes_) log_due_bytes_ = 0;  // It has a new base state.
+  if (log.get_received_bytes() - log_due_bytes_ < context_.get_options().checkpoint_log_bytes)
+    return;
+  log_due_index_ = log.get_last_index();
+  log_due_bytes_ = log.get_received_bytes();
 }
 
 bool StorageManager::has_verified_replicas(protocol::ShardId shard) const {
@@ -407,8 +417,14 @@ bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   if (replica.get_applied_index() < replica.get_min_checkpoint_index()) return false;
   if (replica.is_awaiting_sync() && !replica.has_durable_join()) return true;
   if (frees_space) return true;
+  const pb::JobPhase phase = replicas_.get_log().get_state().get_phase();
+  if ((phase == pb::PHASE_RUNNING || phase == pb::PHASE_PAUSED) &&
+      replica.get_checkpoint_index() < log_due_index_ &&
+      replica.get_applied_index() >= log_due_index_) {
+    return true;
+  }
   // After the seal nothing grows, and the export needs the disk.
-  if (replicas_.get_log().get_state().get_phase() != pb::PHASE_RUNNING) return false;
+  if (phase != pb::PHASE_RUNNING) return false;
   if (is_stage_waiting_for_disk()) {
     SegmentSet segments;
     replica.collect_applied_segments(segments);

@@ -73,6 +73,7 @@ class StorageManager {
   void update_wal_limits(uint64_t undecided_wal_bytes);
   void release_wal_segments();
   void select_wal_due_shards(uint64_t applied_bytes);
+  void update_log_due_index();
   void start_operations();
   void start_due_checkpoints();
   bool is_checkpoint_due(const Replica& replica) const;
@@ -115,6 +116,10 @@ class StorageManager {
   std::optional<base::TimePoint> measurement_start_time_;  // Set while one is running.
   bool has_logged_low_capacity_ = false;
   bool is_overloaded_ = false;
+  // The commit log's size requires checkpoints at or after this index, which was the last one when
+  // the log had received log_due_bytes_.
+  protocol::LogIndex log_due_index_ = 0;
+  uint64_t log_due_bytes_ = 0;
   std::set<protocol::ShardId> wal_due_shards_;  // The WAL's size requires their checkpoints.
 };
 

@@ -61,6 +61,33 @@ TEST(QualityTest, AucIsExactLocallyAndCloseAfterTheLogAtAnySpread) {
   }
 }
 
+TEST(QualityTest, LoggedTotalsEqualThoseOfAnAccumulator) {
+  const std::vector<std::string> slices = {"b", "", "\xff", "a"};
+  pb::Quality totals;
+  size_t unit_count = 0;
+  for (const double logit_stddev : {0.1, 1e-4, 3.0, 0.1, 1.0, 1e-4}) {
+    QualityAccumulator unit(kLoggedResolution);
+    const std::string& slice = slices[unit_count++ % slices.size()];
+    for (const ScoredLabel& row : make_rows(150 * unit_count, logit_stddev)) {
+      // Sums of such predictions are exact in any order.
+      ScoredLabel binary = row;
+      binary.prediction = 0.25;
+      binary.weight = 1;
+      unit.add_row(std::vector{binary, score_real_label(2, row.label)}, &slice);
+    }
+    pb::Quality added = unit.make_message();
+    LabelMoments moments;
+    moments.add_row({1, 1, logit_stddev, 0}, 2, true);
+    *added.add_moments() = moments.make_message();
+    added.set_moment_example_count(1);
+    QualityAccumulator expected(kLoggedResolution);
+    expected.add_message(totals);
+    expected.add_message(added);
+    add_logged_quality(added, totals);
+    ASSERT_EQ(totals.ShortDebugString(), expected.make_message().ShortDebugString());
+  }
+}
+
 TEST(QualityTest, MissingLabelMasksOnlyItself) {
   QualityAccumulator quality(kLocalResolution);
   const std::string slice = "a";
