@@ -40,6 +40,9 @@ struct SubmitterOptions {
   // Files, directories or globs in the format of the training data.
   std::vector<std::string> validation_paths;
   std::string slice_column;  // Of validation_paths. May be empty.
+  // Plans a custom job's remote validation files as releases up to 0.5.0 did, which inspected all
+  // of them and converted those that cannot be split.
+  bool converts_remote_validation = false;
   // --init-model sets one of these two. See init_model.h.
   std::string init_model_directory;
   std::string init_model_pattern;

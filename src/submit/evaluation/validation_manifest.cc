@@ -19,12 +19,14 @@ Result<pb::Manifest> make_validation_manifest(const SubmitterOptions& options,
                       "--model is {}; expected lr, fm, mf, dcn, or custom with --data",
                       spec.model());
   }
+  const auto& model = models::get_model(workload.model().kind());
   return models::make_model_manifest(
       models::get_model_schema(workload),
       {.locations = options.validation_paths,
        .label_type = workload.manifest().label_type(),
        .max_bad_row_count = spec.max_bad_row_count(),
-       .uses_field_indexes = models::get_model(workload.model().kind()).has_network(),
+       .is_read_by_workers = !model.is_predictive() && !options.converts_remote_validation,
+       .uses_field_indexes = model.has_network(),
        .keeps_location_order = true,
        .listing_filter = make_output_filter(options),
        .kept_columns = options.slice_column.empty() ? std::vector<std::string>()

@@ -138,12 +138,20 @@ Result<pb::Workload> recover_file_lists(const JobCommand& command, const pb::Job
   const bool is_same_list =
       (has_same_hash() || describe_input(new_workload.manifest()) == spec.settings().at("data")) &&
       new_workload.manifest().position_hash() == workload.manifest().position_hash();
+  JobOptions job = command.job;
   if (!is_same_list && command.job.input.locations.size() > 1) {
     // Release 0.3.0 kept the order of an expanded pattern.
-    JobOptions job = command.job;
     job.input.keeps_location_order = true;
     const JobCommand unsorted_command = {job, command.run, command.scratch_directory};
     ASSIGN_OR_RETURN(new_workload, plan_workload_again(unsorted_command, spec));
+  }
+  if (new_workload.validation_manifest().position_hash() !=
+          workload.validation_manifest().position_hash() ||
+      (workload.has_validation_manifest() && workload.file_list_hash() != 0 && !has_same_hash())) {
+    SubmitterOptions run = command.run;
+    run.converts_remote_validation = true;
+    ASSIGN_OR_RETURN(new_workload,
+                     plan_workload_again({job, run, command.scratch_directory}, spec));
   }
   RETURN_IF_ERROR(restore_file_list(spec, "data", has_same_hash(), new_workload.manifest(),
                                     *workload.mutable_manifest()));

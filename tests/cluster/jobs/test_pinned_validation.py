@@ -220,3 +220,24 @@ def test_cancellation_without_a_submitter_removes_the_copy(storage, cluster, arg
     cluster.abandon_job(*arguments)
     cluster.run_command("cancel").check_returncode()
     assert [name for name in storage.objects if "validation" in name] == []
+
+
+@pytest.mark.parametrize("validation, output", [
+    ("bucket", "bucket"), ("bucket", "local"), ("local", "bucket")])
+def test_custom_workers_need_no_local_conversion_of_gzip_validation(
+        storage, cluster, start_process, job_arguments, tmp_path, validation, output):
+    storage.put_object("/bucket/held.gz", (tmp_path / "hour-2").read_bytes())
+    if output == "bucket":
+        job_arguments[3] = "s3://bucket/out"
+    submitter = cluster.start_submitter(
+        *job_arguments, "--model", "custom", "--table", "sums:int64:1:add", "--validation",
+        "s3://bucket/held.gz" if validation == "bucket" else tmp_path / "hour-2")
+    cluster.wait_for_phase("running")
+    # A worker on another machine lacks these.
+    for path in list(tmp_path.rglob("converted-validation")):
+        shutil.rmtree(path)
+    start_process([sys.executable, "-c", CUSTOM_WORKER], {"SPOTPS_COORDINATORS": cluster.address})
+    submitter.wait_for_success()
+    report = read_report(tmp_path / "out") if output == "local" else \
+        read_json_object(storage, "/bucket/out/report.json")
+    assert report["validation_example_count"] == 200
