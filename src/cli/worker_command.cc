@@ -23,6 +23,7 @@ constexpr int kMinInputMemoryMib = 16;
 constexpr int kMaxInputMemoryMib = 1 << 24;
 // Sockets and TLS take about a fifth of the compute threads' CPU time.
 constexpr uint32_t kThreadsPerNetworkThread = 4;
+constexpr auto kDrainPollInterval = std::chrono::milliseconds(20);
 
 struct WorkerArguments {
   ConnectionOptions connection;
@@ -37,9 +38,23 @@ struct WorkerArguments {
 
 // A worker calls the program's handler as well as its own.
 std::atomic<bool> has_sigterm = false;
+std::atomic<bool> is_joining = false;
+
+// A signal may arrive before the new worker watches for it.
+Result<Worker> connect_worker(WorkerOptions options) {
+  options.check_interrupt = [] {
+    return is_joining && has_sigterm ? Status(ErrorCode::kAborted, "interrupted") : Status();
+  };
+  is_joining = true;
+  Result<Worker> worker = Worker::connect(options);
+  is_joining = false;
+  if (worker.ok() && has_sigterm) worker->drain();
+  return worker;
+}
 
 // Trains, and predicts the submitter's validation rows before and after that.
-Status run_job(Worker& worker, const WorkerOptions& options) {
+Status run_job(Worker& worker, const WorkerOptions& options,
+               const std::atomic<bool>& has_spot_notice) {
   pb::JobSpec spec;
   SPOTPS_CHECK(spec.ParseFromString(worker.get_job().serialized_spec));
   if (!submit::has_validating_workers(spec)) {
@@ -58,26 +73,23 @@ Status run_job(Worker& worker, const WorkerOptions& options) {
     });
   }
   RETURN_IF_ERROR(models::run_builtin_worker(worker, options.core_count));
-  predict_rows(cluster_options, submit::ModelVersion::kSealed);
+  // Its destructor abandons the current chunk, which the coordinator then reassigns.
+  const submit::BackgroundTask<void> sealed_task(
+      cluster_options, [&](const submit::SubmitterOptions& submitter_options) {
+        predict_rows(submitter_options, submit::ModelVersion::kSealed);
+      });
+  while (!sealed_task.has_value() && !has_sigterm && !has_spot_notice)
+    std::this_thread::sleep_for(kDrainPollInterval);
   return {};
 }
 
 // Returns only after a drain, or an error that the next job would not change.
-Status serve_jobs(WorkerOptions options, const std::atomic<bool>& has_spot_notice) {
+Status serve_jobs(const WorkerOptions& options, const std::atomic<bool>& has_spot_notice) {
   constexpr auto kRejoinDelay = std::chrono::milliseconds(500);
-  std::signal(SIGTERM, [](int) { has_sigterm = true; });
-  // A signal may arrive before the new worker watches for it.
-  std::atomic<bool> is_joining = true;
-  options.check_interrupt = [&] {
-    return is_joining && has_sigterm ? Status(ErrorCode::kAborted, "interrupted") : Status();
-  };
   std::string previous_error;
   for (; !has_sigterm && !has_spot_notice; std::this_thread::sleep_for(kRejoinDelay)) {
-    is_joining = true;
-    Result<Worker> worker = Worker::connect(options);
-    is_joining = false;
-    if (worker.ok() && has_sigterm) worker->drain();
-    Status status = worker.ok() ? run_job(*worker, options) : worker.status();
+    Result<Worker> worker = connect_worker(options);
+    Status status = worker.ok() ? run_job(*worker, options, has_spot_notice) : worker.status();
     if (status.ok() || status.code() == ErrorCode::kAborted) continue;
     // That code means that the job has failed, or is paused or cancelled.
     if (status.code() != ErrorCode::kFailedPrecondition ||
@@ -105,13 +117,14 @@ Status run_worker(const WorkerArguments& arguments, std::atomic<bool>& has_spot_
   options.input_memory_bytes = uint64_t{arguments.input_memory_mib} << 20;
   options.pipeline_depth = models::get_builtin_pipeline_depth(thread_count);
   options.network_thread_count = std::max(thread_count / kThreadsPerNetworkThread, 1U);
+  std::signal(SIGTERM, [](int) { has_sigterm = true; });
   if (arguments.stays) return serve_jobs(options, has_spot_notice);
   while (true) {
-    Result<Worker> worker = Worker::connect(options);
+    Result<Worker> worker = connect_worker(options);
     if (!worker.ok()) {
       return worker.status().code() == ErrorCode::kAborted ? Status() : worker.status();
     }
-    Status status = run_job(*worker, options);
+    Status status = run_job(*worker, options, has_spot_notice);
     // kAborted means that a resume has changed the job's spec, which a new session fetches.
     if (status.code() != ErrorCode::kAborted) return status;
   }

@@ -115,7 +115,7 @@ void ActiveCoordinator::dispatch_validation_message(net::ConnectionId connection
   pb::Message reply = protocol::make_reply(message);
   if (message.has_chunk_request()) {
     *reply.mutable_chunk_reply() =
-        dispatcher.handle_chunk_request(message.chunk_request(), row_state, now);
+        dispatcher.handle_chunk_request(connection, message.chunk_request(), row_state, now);
   } else {
     *reply.mutable_validation_reply() =
         dispatcher.handle_validation_request(message.validation_request(), row_state, now);
@@ -136,6 +136,7 @@ void ActiveCoordinator::handle_close(net::ConnectionId connection) {
   workers_.handle_close(connection);
   servers_.handle_close(connection);
   standbys_.handle_close(connection);
+  for (auto& [is_initial, dispatcher] : validations_) dispatcher.release_assignment(connection);
 }
 
 void ActiveCoordinator::handle_durable_state() {

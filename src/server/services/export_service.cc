@@ -331,6 +331,12 @@ Status ExportService::handle_lookup_request(const Request& request) {
   const pb::LookupRequest& header = request.message.lookup_request();
   ASSIGN_OR_RETURN(const Replica* const replica,
                    find_replica(header.shard(), /*requires_seal=*/!header.reads_initial_rows()));
+  if (header.reads_initial_rows() &&
+      replicas_.get_log().get_entry(replica->get_applied_index()).min_clock ==
+          protocol::kLoadClock) {
+    return make_error(ErrorCode::kUnavailable, "it has not loaded all initial rows of shard {}",
+                      header.shard().shard());
+  }
   const pb::JobSpec& spec = replicas_.get_log().get_state().get_spec();
   ASSIGN_OR_RETURN(std::vector<uint64_t> keys, decode_lookup_keys(request, spec));
   replica->get_executor()->post_task([this, loop_runner = context_.get_loop_runner(), request,

@@ -62,6 +62,24 @@ def test_submitter_validates_if_no_worker_is_left(start_spotps, tmp_path):
         evaluate_model(tmp_path / "model/model", VALIDATION)["log_loss"], rel=1e-6)
 
 
+def test_sigterm_ends_the_predictions_of_a_worker(start_spotps, tmp_path):
+    """The worker would take about a minute for all chunks."""
+    for name, pair_count in [("train", 1000), ("validation", 1_000_000)]:
+        (tmp_path / f"{name}.csv").write_text("label,site\n" + "1,a\n0,b\n" * pair_count)
+    cluster = StandingCluster(start_spotps, tmp_path)
+    worker = cluster.start_command("worker", "--threads=1")
+    submitter = cluster.start_command(
+        "submit", "--model=dcn", "--hidden-units=1024,1024", "--servers=3", "--epochs=1", "--data",
+        tmp_path / "train.csv", "--validation", tmp_path / "validation.csv", "--output",
+        tmp_path / "out")
+    cluster.wait_for_status(lambda status: status["phase"] == "sealed")
+    worker.send_signal(signal.SIGTERM)
+    worker.wait_for_success()
+    wait_until(lambda: "this machine validates the model" in submitter.read_log()
+               or not submitter.is_running(), "the end of the workers' task")
+    assert "this machine validates the model: no worker is left" in submitter.read_log()
+
+
 def test_large_remote_rows_are_copied_after_the_submission(start_spotps, tmp_path, monkeypatch):
     """On the second night the file is replaced after its copy, so the submitter takes over."""
     for name, row_count in [("train", 20_000), ("validation", 520_000)]:

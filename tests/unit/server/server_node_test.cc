@@ -39,6 +39,39 @@ class ServerNodeTest : public ServerFixture {
   }
 };
 
+TEST_F(ServerNodeTest, SizeOfTheLogCausesACheckpointOfARunningOrPausedJob) {
+  options_.checkpoint_log_bytes = 10'000;
+  start_server();
+  for (const bool is_paused : {false, true}) {
+    pb::LogRecord record;
+    record.mutable_job_paused();
+    if (is_paused) append_record(record);
+    record.mutable_server_joined()->set_name(std::string(6000, 'a'));
+    append_record(record);
+    run_for(1s);
+    EXPECT_LT(last_report_.checkpoint_index(), state_.get_log_index());
+    append_record(record);
+    run_for(1s);
+    EXPECT_EQ(last_report_.checkpoint_index(), state_.get_log_index());
+  }
+}
+
+TEST_F(ServerNodeTest, RefusesALookupOfInitialRowsDuringTheLoad) {
+  spec_.set_load_unit_count(1);
+  start_server();
+  const auto look_up_rows = [this] {
+    pb::Message message;
+    message.mutable_lookup_request()->set_reads_initial_rows(true);
+    const uint64_t request_id = deliver_message(kWorkerConnection, message);
+    run_for(200ms);
+    return replies_.at(request_id).message;
+  };
+  EXPECT_THAT(look_up_rows().ShortDebugString(), HasSubstr("has not loaded all initial rows"));
+  push_value(7);
+  run_for(200ms);
+  EXPECT_THAT(look_up_rows().ShortDebugString(), testing::Not(HasSubstr("has not loaded")));
+}
+
 TEST_F(ServerNodeTest, AppliesOnlyTheWinner) {
   start_server();
   const protocol::AttemptId loser = make_attempt();
