@@ -190,8 +190,8 @@ def test_new_worker_scores_init_model_without_an_added_module(tmp_path, has_weig
                     logits, torch.from_numpy(unit.examples.labels), reduction="sum").backward()
         unit.set_predictions(logits.detach().sigmoid())
 
-    paths = {"data": write_csv(tmp_path / "data.csv", draw_night(4000, 1)),
-             "validation": write_csv(tmp_path / "validation.csv", draw_night(2000, 9))}
+    paths = {"data": write_csv(tmp_path / "data.csv", draw_night(4000, 1, bias=0)),
+             "validation": write_csv(tmp_path / "validation.csv", draw_night(2000, 9, bias=0))}
     network = make_network(False)
     _, first = run_custom_job(spotps.Job(spotps_torch.make_tables(network), **paths),
                               tmp_path / "first", lambda unit: process_unit(network, unit),
