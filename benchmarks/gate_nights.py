@@ -127,10 +127,11 @@ class Series:
         """Returns the report."""
         night = NIGHTS[index]
         output = directory / f"out-{index}"
-        command = [SPOTPS_BINARY, "train", "--workers=1", "--servers=2", "--coordinator-count=1",
-                   "--dashboard=off", "--output", output, *MODELS[self.model],
-                   *WEIGHTINGS[self.weighting], *night.arguments, "--data",
-                   self.write_rows(directory / "data.csv", night.row_count, night.change, index)]
+        data = self.write_rows(directory / "data.csv", night.row_count, night.change, index)
+        command: list[str | Path] = [
+            SPOTPS_BINARY, "train", "--workers=1", "--servers=2", "--coordinator-count=1",
+            "--dashboard=off", "--output", output, "--data", data, *MODELS[self.model],
+            *WEIGHTINGS[self.weighting], *night.arguments]
         if night.validation_change is not None:
             command += ["--validation", self.write_rows(
                 directory / "validation.csv", night.validation_row_count, night.validation_change,

@@ -10,7 +10,7 @@ reports them for each label, in about 190 bytes. The same code then gives the ma
 
 | Problem | Options | Chosen |
 |---|---|---|
-| Different units score the two models, so no one has both losses of a row | Log every row's loss; pair the units' sums, whose runs differ between the passes; combine the two margins against the constant | The last. It assumes that the models' deviations from the constant are uncorrelated, which overstates the noise of two sound models. |
+| Different units score the two models, so no one has both losses of a row | Log every row's loss; pair the units' sums, whose runs differ between the passes; take the larger of the two margins against the constant | The last. It holds if the models' deviations from the constant have a correlation of at least 1/2. Assuming none made the margin up to 35% wider. |
 | A unit reports only its loss | Refuse it; estimate the variance from the units, of which there may be one; assume a deviation of the log-odds | The last, with a deviation of 2. `LossComparisonTest` shows 1 to 3 times the exact margin for scores that deviate by 1. |
 | A unit of 0.5.0 has no moments | | Its rows count as equally weighted. |
 | A worker cannot score `--init-model` | Publish with a warning, as before; `inconclusive` | The last. |

@@ -33,17 +33,18 @@ double compute_bounded_logit(double probability) {
   return std::clamp(std::log(probability / (1 - probability)), -kMaxLogit, kMaxLogit);
 }
 
-void LabelMoments::add_row(const Terms& terms, double weight, bool is_positive) {
+void LabelMoments::add_row(const Terms& terms, double weight, bool is_positive, double copy_count) {
+  const double copy_weight = weight / copy_count;
   ++row_count;
-  max_weight = std::max(max_weight, weight);
+  max_weight = std::max(max_weight, copy_weight);
   WeightSums& weights = label_weights[is_positive];
-  weights.count += weight > 0;
+  weights.count += weight > 0 ? copy_count : 0;
   weights.sum += weight;
-  weights.square_sum += weight * weight;
+  weights.square_sum += weight * copy_weight;
   for (int row = 0; row < kTermCount; ++row) {
     sums[row] += weight * terms[row];
     for (int column = 0; column < kTermCount; ++column) {
-      products[row][column] += (weight * terms[row]) * (weight * terms[column]);
+      products[row][column] += (weight * terms[row]) * (copy_weight * terms[column]);
     }
   }
 }

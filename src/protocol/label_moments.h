@@ -19,7 +19,7 @@ struct LabelMoments {
   using Products = std::array<Terms, kTermCount>;
 
   struct WeightSums {
-    double count = 0;  // Of the weights that are not 0.
+    double count = 0;  // Of the copies whose weight is not 0.
     double sum = 0;
     double square_sum = 0;
   };
@@ -32,8 +32,9 @@ struct LabelMoments {
     double logit_times_label = 0;
   };
 
-  // is_positive is false for a real label.
-  void add_row(const Terms& terms, double weight, bool is_positive);
+  // is_positive is false for a real label. A row of an aggregated log has the noise of copy_count
+  // rows that share its weight.
+  void add_row(const Terms& terms, double weight, bool is_positive, double copy_count = 1);
   void add_score(double probability, double label, double weight);
 
   // A message lacks kInitialLoss, because no worker has the losses of both models. add_message

@@ -88,7 +88,14 @@ bool LabelAgreement::contradicts_model() const {
 
 bool LabelAgreement::lacks_predicted_value() const {
   constexpr double kMaxRateRatio = 32;
-  if (has_real_labels_ || weight_sum_ == 0 || has_constant_scores() ||
+  if (has_real_labels_) {
+    constexpr uint64_t kMinRowCount = 100;
+    // Relative to the label. The initial factors of a model of equal labels deviate less.
+    constexpr double kMinScoreStddev = 0.05;
+    return label_square_sum_ == 0 && get_row_count() >= kMinRowCount && !has_constant_scores() &&
+           score_square_sum_ > std::pow(kMinScoreStddev * mean_label_, 2) * weight_sum_;
+  }
+  if (weight_sum_ == 0 || has_constant_scores() ||
       (values_[0].row_count > 0 && values_[1].row_count > 0 &&
        get_slope() >= kPositiveSlopeErrorCount * compute_standard_error())) {
     return false;

@@ -36,7 +36,8 @@ class LabelAgreement {
   bool contradicts_model() const;
 
   // Whether one value of a binary label has significantly under 1/32 of its predicted weight, and
-  // too few rows to show a slope above 0.
+  // too few rows to show a slope above 0; or whether many real labels are all equal, although their
+  // predictions vary.
   bool lacks_predicted_value() const;
 
  private:

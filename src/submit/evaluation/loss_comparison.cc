@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "models/model.h"
+#include "models/training/row_splitter.h"
 #include "protocol/quality.h"
 
 namespace spotps::submit {
@@ -54,14 +55,15 @@ Regression compare_unpaired_models(const LossComparison& model, const LossCompar
   const auto compare_with_share = [&](double lost_share) {
     LossComparison comparison = model;
     comparison.baseline_loss = std::lerp(initial_model.loss, model.baseline_loss, lost_share);
-    comparison.margin = std::hypot(model.margin, (1 - lost_share) * initial_model.margin);
+    comparison.margin = std::max(model.margin, std::abs(1 - lost_share) * initial_model.margin);
     return comparison;
   };
   return {compare_with_share(0), compare_with_share(max_regression)};
 }
 
-LossAccumulator::LossAccumulator(pb::ModelKind kind)
-    : has_real_labels_(models::get_model(kind).has_real_labels()) {}
+LossAccumulator::LossAccumulator(pb::ModelKind kind, float max_copy_weight)
+    : has_real_labels_(models::get_model(kind).has_real_labels()),
+      max_copy_weight_(max_copy_weight) {}
 
 LossAccumulator::LossAccumulator(const LabelMoments& moments, std::optional<double> mean_loss)
     : has_row_losses_(!mean_loss), moments_(moments) {
@@ -87,7 +89,8 @@ void LossAccumulator::add_loss(double loss, float label, float weight,
   squared_label_sum_ += weight * squared_label;
   const LabelMoments::Terms terms = {1, shifted_label, loss - squared_label,
                                      initial_loss - squared_label};
-  moments_.add_row(terms, weight, !has_real_labels_ && label > 0.5);
+  moments_.add_row(terms, weight, !has_real_labels_ && label > 0.5,
+                   max_copy_weight_ > 0 ? models::count_row_copies(weight, max_copy_weight_) : 1);
   for (int index = 0; index < kTermCount; ++index) cluster_sums_[index] += weight * terms[index];
 }
 

@@ -36,7 +36,7 @@ struct Regression {
 };
 
 // For models whose losses are not paired by row. Takes each one's comparison with the constant. The
-// margins hold unless the two models deviate from the constant in opposite directions.
+// margins hold if the models' deviations from the constant have a correlation of at least 1/2.
 Regression compare_unpaired_models(const LossComparison& model, const LossComparison& initial_model,
                                    double max_regression);
 
@@ -55,7 +55,8 @@ struct HeldOutComparison {
 // Makes a paired comparison in one pass and in constant memory. See journal/quality-gate.md.
 class LossAccumulator {
  public:
-  explicit LossAccumulator(pb::ModelKind kind);
+  // max_copy_weight is that of the job's TrainingSettings: unless it is 0, weights count events.
+  explicit LossAccumulator(pb::ModelKind kind, float max_copy_weight = 0);
 
   // For binary labels that workers have scored. If they have reported only mean_loss, each row's
   // log-odds are assumed to deviate much from the constant's.
@@ -86,6 +87,7 @@ class LossAccumulator {
 
   bool has_real_labels_ = false;
   bool has_row_losses_ = true;
+  float max_copy_weight_ = 0;
   // Against cancellation, real labels count from label_offset_, and their squares are subtracted
   // from the losses.
   double label_offset_ = 0;

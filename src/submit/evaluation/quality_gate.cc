@@ -248,8 +248,9 @@ class QualityGate {
       if (comparisons[index].supersedes_initial_model()) continue;
       std::string evidence;
       if (agreement.lacks_predicted_value()) {
-        evidence = fmt::format("their mean is {:.5g}; expected about {:.3g}",
-                               agreement.get_mean_label(), agreement.get_mean_prediction());
+        evidence =
+            fmt::format("all or nearly all are equal, with a mean of {:.5g}; expected about {:.3g}",
+                        agreement.get_mean_label(), agreement.get_mean_prediction());
       } else if (agreement.contradicts_model() &&
                  !is_unranked_by_initial_model(options_, job_.spec(), index)) {
         evidence = fmt::format("the slope of their regression is {:.2f}; expected about 1",
@@ -479,7 +480,7 @@ class QualityGate {
     // The job's totals give that share only for a single label.
     const bool has_share = labels_.get_count() == 1;
     const double click_share = status_.totals().label_sum() / status_.totals().example_count();
-    LossAccumulator losses(workload_.model().kind());
+    LossAccumulator losses(workload_.model().kind(), workload_.training().max_copy_weight());
     for (size_t index = 0; index < rows.size(); ++index) {
       const SampledLabel& row = rows[index];
       const double factor =

@@ -94,7 +94,7 @@ void describe_weighting(const protocol::LabelMoments& moments, const pb::InputSc
   const auto& [negative_sums, positive_sums] = moments.label_weights;
   const double rate = schema.negative_sampling_rate();
   fields["is_weighted"] =
-      negative_sums.count + positive_sums.count < static_cast<double>(moments.row_count) ||
+      negative_sums.count + positive_sums.count != static_cast<double>(moments.row_count) ||
       !has_only_weight(positive_sums, 1) ||
       !has_only_weight(negative_sums, rate > 0 ? 1 / rate : 1);
 }

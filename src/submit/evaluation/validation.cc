@@ -63,9 +63,9 @@ Result<QualityMetrics> require_weight(QualityMetrics metrics) {
 
 }  // namespace
 
-QualityMetrics::QualityMetrics(pb::ModelKind kind, size_t label_count)
+QualityMetrics::QualityMetrics(pb::ModelKind kind, size_t label_count, float max_copy_weight)
     : has_real_labels_(models::get_model(kind).has_real_labels()),
-      losses_(label_count, LossAccumulator(kind)) {}
+      losses_(label_count, LossAccumulator(kind, max_copy_weight)) {}
 
 protocol::ScoredLabel QualityMetrics::score_label(float prediction, float label,
                                                   float weight) const {
@@ -101,7 +101,7 @@ Result<QualityMetrics> validate_model(const SubmitterOptions& options,
                                       const pb::ModelSettings& settings, const ModelSubset& model,
                                       const ValidationInput& input) {
   const size_t label_count = data::count_labels(input.manifest.schema());
-  QualityMetrics metrics(settings.kind(), label_count);
+  QualityMetrics metrics(settings.kind(), label_count, input.max_copy_weight);
   const auto score_batch = [&](data::ExampleBatch batch, const std::vector<uint64_t>& indexes,
                                ScoredChunk& chunk) {
     batch.keys = indexes;
@@ -163,7 +163,7 @@ Result<QualityMetrics> validate_predictions(const SubmitterOptions& options, pb:
     chunk.batches.emplace_back(batch);
   };
   const size_t label_count = data::count_labels(input.manifest.schema());
-  QualityMetrics metrics(kind, label_count);
+  QualityMetrics metrics(kind, label_count, input.max_copy_weight);
   std::vector<protocol::ScoredLabel> labels(label_count);
   uint64_t row_index = 0;
   const auto add_chunk = [&](Chunk& chunk) {

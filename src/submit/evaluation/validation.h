@@ -13,7 +13,7 @@ namespace spotps::submit {
 // The quality of a built-in model's predictions, and what the gate needs to compare it.
 class QualityMetrics {
  public:
-  explicit QualityMetrics(pb::ModelKind kind, size_t label_count = 1);
+  explicit QualityMetrics(pb::ModelKind kind, size_t label_count = 1, float max_copy_weight = 0);
 
   // Thread-safe.
   protocol::ScoredLabel score_label(float prediction, float label, float weight = 1) const;

@@ -118,6 +118,7 @@ Result<ValidationInput> open_input(const SubmitterOptions& options, const pb::Jo
   ValidationInput input = {.manifest = *std::move(manifest)};
   ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec.workload()));
   input.reader_options = models::get_model(workload.model().kind()).get_reader_options();
+  input.max_copy_weight = workload.training().max_copy_weight();
   return input;
 }
 

@@ -20,6 +20,7 @@ struct IndexedBatch {
 struct ValidationInput {
   pb::Manifest manifest;
   data::ReaderOptions reader_options;  // What the model needs of manifest.
+  float max_copy_weight = 0;           // That of the job.
   KeySet keys;  // Empty until add_keys is called, if workers are to predict the rows.
   // All rows, with indexes into keys. If it is empty, the validation reads them again.
   std::vector<std::vector<IndexedBatch>> chunks;

@@ -90,3 +90,24 @@ def test_rows_without_the_weight_column_are_reported_as_unweighted(tmp_path, sam
                    "--negative-sampling-rate", sampling_rate]
         assert json.loads(run_spotps(*command, "--json").stdout)["is_weighted"] is is_weighted
         assert ("unweighted" in run_spotps(*command).stdout) != is_weighted
+
+
+def test_counts_of_an_aggregated_log_are_judged_as_its_events(tmp_path):
+    """The values have Zipf frequencies, so one row has about half of all events."""
+    def write_counts(seed, effect_sign=1):
+        generator, effects = np.random.default_rng(seed), np.random.default_rng(0)
+        events = [np.minimum(generator.zipf(3, 200_000), 50) - 1 for _ in range(3)]
+        scores = effect_sign * sum(effects.normal(0, 0.6, 50)[values] for values in events)
+        events.append((generator.random(200_000) < 1 / (1 + np.exp(3 - scores))).astype(int))
+        cells, counts = np.unique(np.stack(events), axis=1, return_counts=True)
+        return write_csv(tmp_path / f"{seed}.csv",
+                         dict(zip(["c0", "c1", "c2", "label"], cells)) | {"w": counts})
+
+    arguments = ["--weight-column", "w", "--validation", write_counts(1)]
+    first = FinishedJob(tmp_path / "first", *arguments, "--data", write_counts(2))
+    assert first.read_report()["validation_is_weighted"]
+    FinishedJob(tmp_path / "second", *arguments, "--data", write_counts(3),
+                "--init-model", first.model_directory)
+    job = FinishedJob(tmp_path / "inverted", *arguments, "--data", write_counts(4, -1),
+                      expected_status=3)
+    assert job.read_report()["gate_result"] == "fail"

@@ -88,6 +88,20 @@ def test_inverted_labels_need_the_override_or_validation_rows(tmp_path, warm_sta
     FinishedJob(tmp_path / "validated", *arguments, "--validation", write_inverted_night(3))
 
 
+def test_equal_ratings_are_rejected_only_after_ratings_that_vary(tmp_path):
+    def train_night(name, rows, *arguments, **options):
+        return FinishedJob(tmp_path / name, "--model", "mf", "--epochs", 2, *arguments,
+                           "--data", write_csv(tmp_path / f"{name}.csv", rows), **options)
+
+    equal_rows = draw_clicks(5000, 2) | {"label": np.ones(5000, int)}
+    first = train_night("varying", draw_clicks(ROW_COUNT, 1))
+    job = train_night("rejected", equal_rows, "--init-model", first.model_directory,
+                      expected_status=3)
+    assert REJECTION_TEXT in job.log
+    first = train_night("equal", draw_clicks(5000, 1) | {"label": equal_rows["label"]})
+    train_night("published", equal_rows, "--init-model", first.model_directory)
+
+
 def test_shuffled_ratings_are_rejected(tmp_path):
     first = FinishedJob(tmp_path / "first", "--model", "mf",
                         "--data", write_csv(tmp_path / "1.csv", draw_clicks(ROW_COUNT, 1)))
