@@ -91,8 +91,9 @@ Status ClusterJoin::remove_other_learner(EtcdClient& quorum, const etcd_pb::Memb
     return make_error(ErrorCode::kUnavailable, "the etcd member {} is joining first",
                       fmt::join(learner.peer_urls(), ","));
   }
-  spdlog::warn("removing the etcd member {}, whose join has made no progress for {:g} s",
-               fmt::join(learner.peer_urls(), ","), base::to_seconds(learner_timeout_));
+  spdlog::warn(
+      "removing the etcd member {}, which has not joined within {:g} s of its last progress",
+      fmt::join(learner.peer_urls(), ","), base::to_seconds(learner_timeout_));
   for (const std::string& peer_url : learner.peer_urls()) {
     RETURN_IF_ERROR(revoke_learner(quorum, peer_url, learner.id()));
   }

@@ -100,12 +100,13 @@ def test_transient_failure_of_an_inspection_does_not_make_a_log_corrupt(
         group, tmp_path, monkeypatch, error, failure_count):
     """On a full disk, etcd may not be able to log its error."""
     group.kill(0, 1, 2)
+    group.start(2)
     install_etcd_script(monkeypatch, tmp_path, f"""
 case "$*" in *--force-new-cluster*)
   echo >>"${{2#--data-dir=}}-starts"
   [ $(wc -l <"${{2#--data-dir=}}-starts") -gt {failure_count} ] || {{ echo {error}; exit 1; }};;
 esac""")
-    group.start(0, 1, 2)
+    group.start(0, 1)
     group.check_keys()
     assert any("the latest of 3 logs" in process.read_log() for process in group.processes)
 
