@@ -21,8 +21,9 @@ constexpr const char* kEtcdCredentialsDirectory = "/etcd-credentials";
 // Between checks of a member that is starting.
 constexpr base::Duration kMinPollInterval = std::chrono::milliseconds(2);
 
-// Takes all keys of a member in order. Returns kDataLoss if they are damaged, and otherwise a count
-// of the writes that they include, which never falls within one history.
+// Takes all keys of a member in order. Returns kDataLoss if they are damaged, kFailedPrecondition
+// if they have a later format, and otherwise a count of the writes that they include, which never
+// falls within one history.
 using LogVerifier = std::function<Result<uint64_t>(const std::vector<KeyValue>&)>;
 
 // The etcd member of one coordinator. The addresses are the coordinators' own (see MemberPort).

@@ -65,6 +65,7 @@ void LogFollower::continue_after(const Result<Progress>& progress, base::TimePoi
 
 // The next read goes to another member of etcd.
 Result<LogFollower::Progress> LogFollower::retry_damaged_read(const Status& error) {
+  if (error.code() != ErrorCode::kDataLoss) return error;
   context_.store.report_damaged_read();
   if (!damage_time_) {
     spdlog::warn("{}; reading it again", error.message());

@@ -51,8 +51,14 @@ Result<StoredLog> summarize_log(const MemberOptions& options, const MemberDirect
     records.set_bootstrap_term(log.summary.legacy_log_end().term() /
                                kRaftTermsPerUnrecordedBootstrap);
   }
-  ASSIGN_OR_RETURN(const uint64_t write_count, options.verify_log(log.entries));
-  log.summary.set_write_count(write_count);
+  const Result<uint64_t> write_count = options.verify_log(log.entries);
+  if (write_count.status().code() == ErrorCode::kFailedPrecondition) {
+    // No wait can help, so this counts as a failure to start.
+    return make_error(ErrorCode::kAborted, "{}: {}", directory.path,
+                      write_count.status().message());
+  }
+  RETURN_IF_ERROR(write_count.status());
+  log.summary.set_write_count(*write_count);
   // A verified log is intact even if this release cannot replay it.
   const Result<bool> is_upgraded = options.is_log_upgraded(log.entries);
   log.summary.set_is_upgraded(is_upgraded.ok() && *is_upgraded);

@@ -294,6 +294,18 @@ TEST_F(EtcdTest, LogWithAFlippedBitIsCorruptAndIsKept) {
   EXPECT_TRUE(std::filesystem::exists(member_directory_));
 }
 
+TEST_F(EtcdTest, LogOfALaterReleaseFailsTheStartAndIsKept) {
+  execute_transaction({{"absent", ""}, {{"x", "value"}}});
+  process_.reset();
+  member_.verify_log = [](const std::vector<KeyValue>&) -> Result<uint64_t> {
+    return Status(ErrorCode::kFailedPrecondition, "a later format");
+  };
+  const Status status = inspect_logs(member_).status();
+  EXPECT_EQ(status.code(), ErrorCode::kAborted);
+  EXPECT_TRUE(status.message().ends_with("a later format")) << status.message();
+  EXPECT_TRUE(std::filesystem::exists(member_directory_));
+}
+
 TEST_F(EtcdTest, LogIsNotCorruptIfEtcdCannotStartAtAll) {
   process_.reset();
   member_.executable = "/bin/false";
