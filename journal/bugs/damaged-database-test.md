@@ -15,3 +15,8 @@ That is the likely cause of CI's failure, not a proven one. The test had two rac
   The test now has etcd rewrite its database first, and flips the bit after the kill. The test that needs a running member checks that the member serves the damaged value.
 
 No assertion was removed, and no timeout changed.
+
+The product's part is fixed with [the skipped verification](compaction-skips-verification.md): a damaged directory without a `voter` file is no longer skipped.
+
+After both changes, each sync of `voter.tmp` was delayed by 2 s, and every other sync of `spotps` by a random time of up to 1 s, through `LD_PRELOAD`. etcd's own syncs were not delayed.
+Both parameters passed in 54 of 54 runs with etcd 3.4.23, and in 51 of 51 with etcd 3.5.16. Up to 16 runs shared four cores.
