@@ -38,3 +38,21 @@ The rule was checked on a second generator, with Zipf values, an interaction, a 
 | The last night's date | 0.899 | 0.892 | 0.892 |
 | The next date | 0.902 | 0.939 | 0.892 |
 | That with a new version | 0.905 | 0.940 | 0.890 |
+
+## Cost on the quality sets
+
+2M rows, 3 workers, no revocations. Each cell is the mean excess over the sequential reference for seeds 1 to 3, in percent, from one run each:
+
+| Generator | Cold, before | Cold, now | Warm, before | Warm, now |
+|---|---|---|---|---|
+| `bursts` | -0.23 | -0.30 | -0.61 | -0.67 |
+| `higher-order` | -0.02 | -0.22 | -0.12 | -0.10 |
+| `rare-drift` | -0.66 | **+0.13** | -0.86 | **-0.03** |
+
+Every run predicts 0.97 to 1.03 times the reference's clicks. The means meet the target of 0.2%, but **`rare-drift` is worse than before.** The table's gap comes from one earlier run of seed 1 that found a further term.
+Yet eight more cold runs of that seed were all 0.1% to 1.3% above their earlier counterparts, and seeds 4 to 6 were 0.2% to 0.5% above; seeds 2 and 3 were 1.0% and 0.1% below.
+The cause is unknown. Scoring without the default embeddings gives the same loss, and the layers' layout and initial values are unchanged, which leaves the intercept.
+A rate that rises with the square of the job's progress gained 0.15% to 0.3% in three runs, and one that rises with its fourth power gained 0.2% and nothing in two and lost 0.8% in a third. That is too little evidence, so the rate is constant.
+
+On `ad-log` with seeds 4 to 6, the log-loss changed by +0.27%, +0.03% and -0.17%. The next hour's predicted clicks went from 0.92, 1.01 and 0.89 to 0.94, 1.10 and 1.01.
+Inputs above 2M rows, real data and revocations were not run.
