@@ -37,3 +37,23 @@ Without `--validation`, the network has trained on the held-out rows, and in tim
 A sound network may be 4% worse than `lr`, and many click logs offer less gain than that. So the allowance does not apply to a network with one prediction for all rows.
 
 The comparison also rejects networks that have had too few rows: on 500 and 2,000 rows, two networks of the tests were 4.1% and 6.6% worse than logistic regression, and kept under a fifth of its gain.
+
+## Sound and broken nights
+
+`benchmarks/gate_nights --seeds 2` runs 346 nights of about 60,000 rows with planted effects: without weights, with log-normal ones of deviation 1, and with 5% of the non-clicks. Sound nights include few rows, few validation rows,
+a lower click rate, new values and a change of all effects. Broken ones have shuffled, inverted or constant labels, in `--validation` too, or lack their main column.
+
+| Model | Sound nights | Refused | Broken nights | Published |
+|---|---|---|---|---|
+| `lr` | 27 | 0 | 24 | 0 |
+| `fm` | 27 | 0 | 24 | 0 |
+| `mf` | 18 | 0 | 16 | 0 |
+| `dcn` | 27 | 0 | 24 | 0 |
+| `dcn`, 2 labels | 27 | 0 | 24 | 0 |
+| `custom` | 18 | 0 | 18 | 0 |
+| `custom`, 2 labels | 18 | 0 | 18 | 1 |
+| `custom`, reports only its loss | 18 | 0 | 18 | 3 |
+| All | 180 | 0 | 166 | 4 |
+
+[Those four](bugs/gate-misses-some-shuffled-nights.md) had shuffled labels. Seed 1 was run once, before the rule for equal ratings and with the wider unpaired margin. It refused 1 sound night and published 11 broken ones,
+of which 4 had equal ratings.
