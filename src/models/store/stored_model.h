@@ -17,8 +17,8 @@ namespace spotps::models {
 
 class TableIndex;
 
-// Version 2 adds the parts' block_checksums.
-constexpr uint32_t kModelFormatVersion = 3;
+// Version 2 adds the parts' block_checksums, and version 4 the list checks of input_schema.
+constexpr uint32_t kModelFormatVersion = 4;
 
 constexpr const char* kManifestName = "model.json";
 

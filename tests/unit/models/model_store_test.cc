@@ -168,8 +168,8 @@ TEST_F(ModelTest, RefusesInvalidMetadata) {
     const char* replacement;
     const char* expected_text;
   } test_cases[] = {
-      {"\"format_version\": 3", "\"format_version\": 4", "format_version is 4"},
-      {"\"format_version\": 3", "\"format_version\": 1", "invalid part"},
+      {"\"format_version\": 4", "\"format_version\": 5", "format_version is 5"},
+      {"\"format_version\": 4", "\"format_version\": 1", "invalid part"},
       {"spotps-model", "other", "expected \"format\""},
       {"{", "", "expected a JSON object"},
       {"\"shard_count\": 1", "\"shard_count\": 0", "shard_count is 0"},
