@@ -19,6 +19,8 @@ constexpr base::Duration kConnectionTimeout = rpc::kMaxTimeoutExtension;
 constexpr uint32_t kMaxTimeoutDoublingCount = 3;
 // A timeout allows for transferring its request and its reply at 10 MB/s.
 constexpr base::Duration kTransferTimePerByte = std::chrono::nanoseconds(100);
+// Such a probe has no timeout, and its reply ends no wait for another request.
+constexpr RequestId kReachabilityProbeId = 0;
 
 int64_t count_payload_bytes(const ServerChannels::Request& request) {
   auto payload_bytes = static_cast<int64_t>(request.reply_bytes);
@@ -39,6 +41,14 @@ base::Duration compute_timeout(const ServerChannels::Request& request) {
       request.message.has_pull_request() ? rpc::kNodeTimeout : kConnectionTimeout;
   return (timeout + count_payload_bytes(request) * kTransferTimePerByte) *
          (1 << std::min(request.retry_count, kMaxTimeoutDoublingCount));
+}
+
+ServerChannels::Request make_probe(protocol::ServerId server_id) {
+  ServerChannels::Request probe{
+      .server_id = server_id,
+      .handler = [](const Status&, const pb::Message&, const base::Buffer&) {}};
+  probe.message.mutable_pull_request()->set_clock(protocol::kLoadClock);
+  return probe;
 }
 
 Status make_retryable_error() { return {ErrorCode::kUnavailable, "no reply"}; }
@@ -68,11 +78,14 @@ void ServerChannels::update_shard_map(uint64_t job_id, const pb::ShardMap& map) 
       channel.waiting_since = channel.next_probe_time = std::nullopt;
     if (!has_restarted && (channel.has_replicas || !had_replicas)) continue;
     disconnect_server(server_id);
+    const std::optional<base::TimePoint> probe_deadline = channel.probe_deadline;
     channel = {.has_replicas = has_replicas[server_id],
                .incarnation = server.incarnation(),
                .is_in_other_zone = protocol::is_other_zone(options_.zone, server.zone())};
     if (!channel.has_replicas && !server.draining()) {
       channel.next_probe_time = clock_.now();
+      // A server that is evicted for a partition stays unreachable until it answers.
+      if (!has_restarted) channel.probe_deadline = probe_deadline;
     }
     std::ranges::copy(list_requests(server_id), std::back_inserter(stale_requests));
   }
@@ -83,12 +96,7 @@ void ServerChannels::update_shard_map(uint64_t job_id, const pb::ShardMap& map) 
 
 RequestId ServerChannels::send_request(Request request) {
   const RequestId request_id = next_request_id_++;
-  request.message.set_job_id(job_id_);
-  request.message.set_request_id(request_id);
-  request.message.set_server_name(map_.servers(static_cast<int>(request.server_id)).name());
-  if (request.message.has_pull_request()) {
-    request.message.mutable_pull_request()->set_term_nonce(term_nonce_);
-  }
+  fill_header(request_id, request);
   Channel& channel = channels_.at(request.server_id);
   const base::TimePoint now = clock_.now();
   if (!channel.waiting_since) channel.waiting_since = now;
@@ -165,6 +173,22 @@ std::vector<protocol::ServerId> ServerChannels::list_late_servers() const {
   return server_ids;
 }
 
+// A probe may be queued behind a stage, so it also gets the time that the slowest one has taken.
+std::vector<protocol::ServerId> ServerChannels::list_unreachable_servers() const {
+  base::Duration stage_latency{};
+  for (const Channel& channel : channels_)
+    stage_latency = std::max(stage_latency, channel.stage_latency);
+  std::vector<protocol::ServerId> server_ids;
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+    const Channel& channel = channels_[server_id];
+    if (channel.probe_deadline && clock_.now() >= *channel.probe_deadline + stage_latency &&
+        !has_transferred(channel, kConnectionTimeout)) {
+      server_ids.push_back(server_id);
+    }
+  }
+  return server_ids;
+}
+
 void ServerChannels::take_usage(pb::WorkerReport& report) {
   const base::TimePoint now = clock_.now();
   for (const auto& [request_id, pending] : requests_) {
@@ -203,6 +227,9 @@ void ServerChannels::handle_message(net::ConnectionId connection, const pb::Mess
     }
   }
   Channel& channel = channels_[server_id];
+  channel.has_replied = true;
+  channel.probe_deadline.reset();
+  if (message.request_id() == kReachabilityProbeId) return;
   channel.waiting_since = channel.next_probe_time = std::nullopt;
   if (const auto pending =
           message.has_stage_reply() ? requests_.find(message.request_id()) : requests_.end();
@@ -235,11 +262,14 @@ void ServerChannels::check_timeouts() {
   for (const RequestId request_id : expired_requests) expire_request(request_id);
   probe_silent_servers();
   probe_spare_servers();
+  probe_reachability();
 }
 
 void ServerChannels::close_idle_connections() {
   for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
-    if (list_requests(server_id).empty()) disconnect_server(server_id);
+    if (!list_requests(server_id).empty()) continue;
+    disconnect_server(server_id);
+    channels_[server_id].probe_deadline.reset();
   }
 }
 
@@ -277,6 +307,15 @@ bool ServerChannels::has_transferred(const Channel& channel, base::Duration inte
   return channel.transfer_time && clock_.now() - *channel.transfer_time < interval;
 }
 
+void ServerChannels::fill_header(RequestId request_id, Request& request) const {
+  request.message.set_job_id(job_id_);
+  request.message.set_request_id(request_id);
+  request.message.set_server_name(map_.servers(static_cast<int>(request.server_id)).name());
+  if (request.message.has_pull_request()) {
+    request.message.mutable_pull_request()->set_term_nonce(term_nonce_);
+  }
+}
+
 void ServerChannels::transmit_request(Request& request) {
   Channel& channel = channels_[request.server_id];
   if (channel.connection == 0) {
@@ -297,6 +336,7 @@ void ServerChannels::transmit_request(Request& request) {
 void ServerChannels::disconnect_server(protocol::ServerId server_id) {
   const net::ConnectionId connection = std::exchange(channels_[server_id].connection, 0);
   channels_[server_id].transfer_time = std::nullopt;
+  channels_[server_id].has_replied = false;
   if (server_ids_.erase(connection) != 0) transport_.close(connection);
 }
 
@@ -396,11 +436,41 @@ void ServerChannels::probe_spare_servers() {
   }
 }
 
+// A server that delays a stage still answers a probe. All servers are probed together, so that one
+// report has all the unreachable ones.
+void ServerChannels::probe_reachability() {
+  const base::TimePoint now = clock_.now();
+  const auto is_silent = [&](const Channel& channel) {
+    return channel.has_replicas &&
+           (now - channel.waiting_since.value_or(now) >= rpc::kNodeTimeout ||
+            now > channel.probe_deadline.value_or(now));
+  };
+  if (is_stopped_ || now < next_reachability_probe_time_ ||
+      std::ranges::none_of(channels_, is_silent)) {
+    return;
+  }
+  next_reachability_probe_time_ = now + rpc::kReplyTimeout;
+  for (protocol::ServerId server_id = 0; server_id < channels_.size(); ++server_id) {
+    Channel& channel = channels_[server_id];
+    if (!channel.has_replicas) continue;
+    set_probe_deadline(channel);
+    if (channel.is_backing_off) continue;
+    Request probe = make_probe(server_id);
+    fill_header(kReachabilityProbeId, probe);
+    transmit_request(probe);
+  }
+}
+
+// A new connection also needs a name lookup and a handshake.
+void ServerChannels::set_probe_deadline(Channel& channel) {
+  if (channel.probe_deadline) return;
+  channel.probe_deadline =
+      clock_.now() + (channel.has_replied ? rpc::kNodeTimeout : kConnectionTimeout);
+}
+
 void ServerChannels::send_probe(protocol::ServerId server_id) {
-  Request probe{.server_id = server_id,
-                .handler = [](const Status&, const pb::Message&, const base::Buffer&) {}};
-  probe.message.mutable_pull_request()->set_clock(protocol::kLoadClock);
-  send_request(std::move(probe));
+  set_probe_deadline(channels_[server_id]);
+  send_request(make_probe(server_id));
 }
 
 }  // namespace spotps::client

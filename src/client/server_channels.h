@@ -62,6 +62,9 @@ class ServerChannels {
   // See WorkerReport::late_server_ids. A server without replicas is late until it has answered.
   std::vector<protocol::ServerId> list_late_servers() const;
 
+  // See WorkerReport::unreachable_server_ids.
+  std::vector<protocol::ServerId> list_unreachable_servers() const;
+
   // Sets the bytes and the stage waits since the previous call.
   void take_usage(pb::WorkerReport& report);
 
@@ -96,6 +99,9 @@ class ServerChannels {
     std::optional<base::TimePoint> transfer_time;
     // Set for a server without replicas until it answers.
     std::optional<base::TimePoint> next_probe_time;
+    // Set from a probe until the next reply of any kind.
+    std::optional<base::TimePoint> probe_deadline;
+    bool has_replied = false;  // On this connection.
     // Of the last acknowledged stage.
     base::Duration stage_latency{};
     base::TimePoint stage_reply_time;
@@ -113,6 +119,7 @@ class ServerChannels {
   bool is_delayed_by_lookup(protocol::ServerId server_id, base::Duration wait) const;
   bool is_delayed_by_own_link(protocol::ServerId server_id, base::Duration wait) const;
   bool has_transferred(const Channel& channel, base::Duration interval) const;
+  void fill_header(RequestId request_id, Request& request) const;
   void transmit_request(Request& request);
   void disconnect_server(protocol::ServerId server_id);
   void fail_connection(protocol::ServerId server_id, const std::string& reason);
@@ -123,6 +130,8 @@ class ServerChannels {
   void expire_request(RequestId request_id);
   void probe_silent_servers();
   void probe_spare_servers();
+  void probe_reachability();
+  void set_probe_deadline(Channel& channel);
   void send_probe(protocol::ServerId server_id);
 
   const WorkerSessionOptions& options_;
@@ -137,6 +146,7 @@ class ServerChannels {
   absl::flat_hash_map<net::ConnectionId, protocol::ServerId> server_ids_;
   std::map<RequestId, PendingRequest> requests_;
   RequestId next_request_id_ = 1;
+  base::TimePoint next_reachability_probe_time_;
   uint64_t sent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t cross_zone_bytes_ = 0;

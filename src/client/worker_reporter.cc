@@ -90,6 +90,9 @@ void WorkerReporter::send_report() {
   for (const protocol::ServerId server_id : channels_.list_late_servers()) {
     report.add_late_server_ids(server_id);
   }
+  for (const protocol::ServerId server_id : channels_.list_unreachable_servers()) {
+    report.add_unreachable_server_ids(server_id);
+  }
   if (take_usage_ && (last_report_time_ >= next_usage_time_ || shutdown_.is_stopped())) {
     next_usage_time_ = last_report_time_ + rpc::kHeartbeatInterval;
     *report.mutable_usage() = std::exchange(unreported_usage_, {});

@@ -1,11 +1,13 @@
-// The commit rate in virtual time, while one machine is degraded or lost. The servers' links are at
-// 80% of their capacity. The random runs check the results under the same faults.
+// The commit rate in virtual time, while one machine is degraded or lost, or the network is
+// partitioned. The servers' links are at 80% of their capacity. The random runs check the results
+// under the faults of one machine.
 
 #include "simulation/degraded_machine.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "protocol/shard_map.h"
 #include "simulation/loaded_cluster.h"
 
 namespace spotps::simulation {
@@ -152,6 +154,206 @@ TEST_F(LoadedZonesTest, TheCopiesAfterTheLossOfAZoneDoNotStopTheTraining) {
   EXPECT_GE(throughput.relative_rate, 0.5);
   EXPECT_TRUE(cluster.is_redundancy_restored());
   EXPECT_GE(measure_throughput(10s).relative_rate, 0.7);
+}
+
+// The workers limit the rate. The coordinators reach every process.
+template <size_t kServerCount, uint32_t kZoneCount>
+class NetworkPartitionTest : public LoadedClusterTest {
+ protected:
+  using Names = std::vector<std::string>;
+
+  NetworkPartitionTest()
+      : LoadedClusterTest(make_zoned_shape(),
+                          {.worker_count = 12, .warm_up_time = 2500ms, .link_utilization = 0.1}) {}
+
+  static ClusterShape make_zoned_shape() {
+    ClusterShape shape = make_shape();
+    shape.server_count = kServerCount;
+    shape.zone_count = kZoneCount;
+    return shape;
+  }
+
+  static Names list_workers(size_t begin, size_t end) {
+    Names names;
+    for (size_t index = begin; index < end; ++index) names.push_back(fmt::format("load{}", index));
+    return names;
+  }
+
+  Names list_servers(const std::vector<size_t>& indexes) const {
+    Names names;
+    for (const size_t index : indexes) names.push_back(cluster.servers[index].name);
+    return names;
+  }
+
+  Names list_servers_without_replicas() const {
+    const pb::ShardMap& map = cluster.get_job_state().get_shard_map();
+    const std::vector<int> replica_counts = protocol::count_replicas(map);
+    Names names;
+    for (int server_id = 0; server_id < map.servers_size(); ++server_id) {
+      if (replica_counts[server_id] == 0) names.push_back(map.servers(server_id).name());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  uint64_t get_map_version() const { return cluster.get_job_state().get_shard_map().version(); }
+
+  void cut_links(const Names& senders, const Names& receivers, bool is_one_way = false) {
+    for (const std::string& sender : senders) {
+      for (const std::string& receiver : receivers) {
+        cluster.network.cut_link(sender, receiver);
+        if (!is_one_way) cluster.network.cut_link(receiver, sender);
+      }
+    }
+  }
+
+  // Zone 0 has the first worker_count workers, and zone 1 the others. Requires six servers.
+  void cut_two_zones(size_t worker_count, bool is_one_way = false) {
+    cut_links(list_workers(0, worker_count), list_servers({1, 4}), is_one_way);
+    cut_links(list_servers({0, 3}), list_workers(worker_count, workers.size()), is_one_way);
+    cut_links(list_servers({0, 3}), list_servers({1, 4}), is_one_way);
+  }
+
+  // Expects min_rate and no change of the map for longer than any probation.
+  void expect_steady_rate(double min_rate) {
+    const uint64_t map_version = get_map_version();
+    EXPECT_GE(measure_throughput(20s).relative_rate, min_rate);
+    EXPECT_EQ(get_map_version(), map_version);
+    EXPECT_TRUE(cluster.is_redundancy_restored());
+  }
+
+  void expect_return_after_healing() {
+    cluster.network.heal_all_links();
+    measure_throughput(15s);
+    EXPECT_EQ(list_servers_without_replicas(), Names());
+    EXPECT_GE(measure_throughput(5s).relative_rate, 0.9);
+  }
+};
+
+using ThreeZonePartitionTest = NetworkPartitionTest<6, 3>;
+using TwoZonePartitionTest = NetworkPartitionTest<7, 2>;
+using ZonelessPartitionTest = NetworkPartitionTest<7, 0>;
+
+TEST_F(TwoZonePartitionTest, TheLargerZoneIsEvictedIfNoWorkerReachesIt) {
+  cut_links(list_workers(0, 12), list_servers({0, 2, 4, 6}));
+  EXPECT_LE(measure_throughput(8s).max_gap_seconds, 4);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({0, 2, 4, 6}));
+  expect_steady_rate(0.9);
+  expect_return_after_healing();
+}
+
+// Some shards have both replicas on unreachable servers, and keep one until its copy is synced.
+TEST_F(ZonelessPartitionTest, MostServersAreEvictedIfNoWorkerReachesThem) {
+  cut_links(list_workers(0, 12), list_servers({0, 1, 2, 3}));
+  const auto lacks_synced_replica = [](const pb::ShardMap::Shard& shard) {
+    return std::ranges::none_of(shard.replicas(), &pb::ShardMap::Replica::synced);
+  };
+  EXPECT_FALSE(simulator.run_until(
+      [&] {
+        return std::ranges::any_of(cluster.get_job_state().get_shard_map().shards(),
+                                   lacks_synced_replica);
+      },
+      8s));
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({0, 1, 2, 3}));
+  expect_steady_rate(0.9);
+}
+
+TEST_F(ThreeZonePartitionTest, ACutBetweenTwoZonesKeepsTheOneWithMoreWorkers) {
+  cut_two_zones(/*worker_count=*/5);
+  EXPECT_LE(measure_throughput(10s).max_gap_seconds, 5);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({0, 3}));
+  expect_steady_rate(0.8 * 7 / 12);
+  expect_return_after_healing();
+}
+
+TEST_F(ThreeZonePartitionTest, AOneWayCutBetweenEqualZonesKeepsOneOfThemAcrossAFailover) {
+  cut_two_zones(/*worker_count=*/6, /*is_one_way=*/true);
+  EXPECT_LE(measure_throughput(10s).max_gap_seconds, 5);
+  const Names evicted_names = list_servers_without_replicas();
+  EXPECT_TRUE(evicted_names == list_servers({0, 3}) || evicted_names == list_servers({1, 4}));
+  cluster.crash_host(*cluster.find_active_coordinator(), /*is_power_loss=*/false);
+  measure_throughput(5s);
+  expect_steady_rate(0.8 / 2);
+  EXPECT_EQ(list_servers_without_replicas(), evicted_names);
+}
+
+TEST_F(ThreeZonePartitionTest, TheOtherZoneTakesOverIfTheRemainingWorkersAreRevoked) {
+  cut_two_zones(/*worker_count=*/5);
+  measure_throughput(10s);
+  for (size_t index = 5; index < workers.size(); ++index)
+    workers[index].lose_power(cluster.network);
+  EXPECT_LE(measure_throughput(20s).max_gap_seconds, 8);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({1, 4}));
+  expect_steady_rate(0.8 * 5 / 12);
+}
+
+TEST_F(ThreeZonePartitionTest, AZoneThatOnlyItsOwnWorkersReachIsEvicted) {
+  cut_links(list_workers(4, 12), list_servers({1, 4}));
+  measure_throughput(4s);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({1, 4}));
+  measure_throughput(4s);
+  expect_steady_rate(0.9);
+}
+
+TEST_F(ThreeZonePartitionTest, AZoneThatOnlyAFewWorkersCannotReachKeepsItsReplicas) {
+  cut_links(list_workers(0, 3), list_servers({1, 4}));
+  measure_throughput(5s);
+  expect_steady_rate(0.8 * 9 / 12);
+  expect_no_running_server_lost();
+}
+
+TEST_F(ThreeZonePartitionTest, NoServerIsEvictedIfTooFewMachinesWouldRemain) {
+  cut_links(list_workers(0, 12), list_servers({0, 1, 2, 3, 4}));
+  const uint64_t map_version = get_map_version();
+  measure_throughput(15s);
+  EXPECT_EQ(get_map_version(), map_version);
+  expect_no_running_server_lost();
+}
+
+// The cluster has one machine more than a shard has replicas.
+class DrainWithFaultTest : public NetworkPartitionTest<3, 0> {
+ protected:
+  void start_drain(size_t index) {
+    cluster.submitter.deadline = simulator.now() + 10s;
+    ASSERT_TRUE(cluster.submitter.drain_server(cluster.servers[index].name));
+  }
+
+  // Returns when the job has lost time to the server, and before that is evicted.
+  void hang_disk(size_t index) {
+    cluster.servers[index].disk->write_bytes_per_second = 1;
+    simulator.run_for(800ms);
+  }
+};
+
+TEST_F(DrainWithFaultTest, ADrainingServerWithAHungDiskIsEvicted) {
+  hang_disk(0);
+  start_drain(0);
+  EXPECT_LE(measure_throughput(10s).max_gap_seconds, 2);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({0}));
+}
+
+TEST_F(DrainWithFaultTest, ADrainingServerTakesTheReplicasOfAServerThatStopsTheJob) {
+  hang_disk(1);
+  start_drain(0);
+  EXPECT_LE(measure_throughput(10s).max_gap_seconds, 2);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({1}));
+  expect_steady_rate(0.9);
+}
+
+TEST_F(DrainWithFaultTest, ADrainEndsAlthoughTheDrainingServerStalls) {
+  const DegradedMachine machine(cluster, 2, {DegradationKind::kMostlyStopped, 0, 500ms});
+  simulator.run_for(800ms);
+  start_drain(2);
+  measure_throughput(10s);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({2}));
+}
+
+TEST_F(DrainWithFaultTest, ADrainEndsAlthoughAnotherServerStalls) {
+  const DegradedMachine machine(cluster, 2, {DegradationKind::kMostlyStopped, 0, 500ms});
+  simulator.run_for(800ms);
+  start_drain(1);
+  measure_throughput(10s);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({1}));
 }
 
 TEST_F(LoadedClusterTest, AFailoverNeedsNoNewRoute) {

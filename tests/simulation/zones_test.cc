@@ -61,6 +61,23 @@ TEST(ZonesTest, AJobSurvivesTheLossOfTheActiveCoordinatorsZoneAndTakesItBack) {
   }
 }
 
+TEST(ZonesTest, ASealedJobTakesBackAZoneThatHasRestarted) {
+  ClusterShape shape = make_shape(2, 2);
+  shape.clock_count = 10;
+  Scenario scenario(shape);
+  SimulatedCluster& cluster = scenario.cluster;
+  scenario.wait_until([&] { return cluster.get_job_state().get_phase() == pb::PHASE_SEALED; });
+  for (Host& server : cluster.servers) {
+    if (server.zone == "zone1") cluster.crash_host(server, /*is_power_loss=*/false);
+  }
+  scenario.wait_until(
+      [&] { return !cluster.has_replicas_outside("zone0") && cluster.is_redundancy_restored(); });
+  for (Host& server : cluster.servers) cluster.start_host(server);
+  scenario.wait_until(
+      [&] { return cluster.has_replicas_outside("zone0") && cluster.is_redundancy_restored(); });
+  EXPECT_TRUE(cluster.has_replicas_outside("zone1"));
+}
+
 TEST(ZonesTest, WorkersPullFromTheirZoneIfItHasAReplica) {
   Scenario scenario(make_shape(3, 3));
   SimulatedCluster& cluster = scenario.cluster;

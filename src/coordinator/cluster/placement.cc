@@ -107,6 +107,14 @@ void move_replicas(std::vector<protocol::ServerId> targets, uint32_t max_move_co
   }
 }
 
+bool is_fully_available(const pb::ShardMap& map, std::span<const ServerCapacity> capacities,
+                        protocol::ShardId shard) {
+  return protocol::is_fully_synced(map, map.shards(shard)) &&
+         std::ranges::all_of(map.shards(shard).replicas(), [&](const auto& replica) {
+           return capacities[replica.server_id()].is_live();
+         });
+}
+
 // Returns the last of servers, apart from the first, for which is_selected holds.
 template <typename Predicate>
 std::optional<protocol::ServerId> find_replaceable(const ServerList& servers,
@@ -190,6 +198,7 @@ class ReplacementPlanner {
     const bool stops_job = std::ranges::any_of(
         layout_.get_servers(shard),
         [&](protocol::ServerId server) { return capacities_[server].stops_job; });
+    if (stops_job && layout_.has_no_share(*target)) return move_to_draining_server(shard, partners);
     // A share grows only while all replicas are synced, so it must not hold back an unsynced one.
     const bool may_exceed_share =
         (stops_job || !protocol::is_fully_synced(map_, map_.shards(shard))) &&
@@ -197,6 +206,17 @@ class ReplacementPlanner {
     if (layout_.is_below_limit(*target, shard) || may_exceed_share) {
       layout_.set_servers(shard, append_server(partners, *target));
     }
+  }
+
+  // A drain ends only on servers with a share, so this is the last resort, as for a lost replica.
+  void move_to_draining_server(protocol::ShardId shard, const ServerList& partners) {
+    const auto is_unsuitable = [&](protocol::ServerId server) {
+      return !layout_.is_draining(server) || capacities_[server].share == 0 ||
+             !layout_.can_store(server, shard);
+    };
+    const auto target = layout_.select_partner(partners, is_unsuitable);
+    if (target && !is_unsuitable(*target))
+      layout_.set_servers(shard, append_server(partners, *target));
   }
 
   const pb::ShardMap& map_;
@@ -244,13 +264,37 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      std::span<const double> shard_weights) {
   ShardLayout layout(map, capacities, shard_weights);
   const auto is_movable = [&](protocol::ShardId shard) {
-    return !layout.is_changed(shard) && protocol::is_fully_synced(map, map.shards(shard)) &&
-           std::ranges::all_of(layout.get_servers(shard), [&](protocol::ServerId server) {
-             return capacities[server].is_live();
-           });
+    return !layout.is_changed(shard) && is_fully_available(map, capacities, shard);
   };
   move_replicas(list_targets(map, capacities), max_move_count, is_movable, layout);
   layout.balance_read_preferences();
+  return layout.make_change();
+}
+
+pb::ShardMapChanged plan_zone_separation(const pb::ShardMap& map,
+                                         std::span<const ServerCapacity> capacities,
+                                         uint32_t max_move_count,
+                                         std::span<const double> shard_weights) {
+  ShardLayout layout(map, capacities, shard_weights);
+  std::map<protocol::ServerId, uint32_t> move_counts;
+  for (protocol::ShardId shard = 0; shard < layout.get_shard_count(); ++shard) {
+    if (!is_fully_available(map, capacities, shard)) continue;
+    ServerList sources = layout.get_servers(shard);
+    std::ranges::stable_sort(sources, std::greater(),
+                             [&](protocol::ServerId server) { return layout.get_load(server, 0); });
+    for (const protocol::ServerId source : sources) {
+      const ServerList partners = remove_server(layout.get_servers(shard), source);
+      const auto target = select_move_target(layout, shard, partners);
+      if (!target || move_counts[*target] >= max_move_count ||
+          layout.count_zone_partners(*target, partners) >=
+              layout.count_zone_partners(source, partners)) {
+        continue;
+      }
+      ++move_counts[*target];
+      layout.set_servers(shard, append_server(partners, *target));
+      break;
+    }
+  }
   return layout.make_change();
 }
 

@@ -42,6 +42,12 @@ pb::ShardMapChanged plan_rebalancing(const pb::ShardMap& map,
                                      uint32_t max_move_count,
                                      std::span<const double> shard_weights = {});
 
+// Makes only the moves out of the zone of a partner, and keeps the other shards' read preferences.
+pb::ShardMapChanged plan_zone_separation(const pb::ShardMap& map,
+                                         std::span<const ServerCapacity> capacities,
+                                         uint32_t max_move_count,
+                                         std::span<const double> shard_weights = {});
+
 // Returns whether the replicas of server, and of those that are draining already, fit on the other
 // live servers.
 bool can_drain_server(pb::ShardMap map, std::vector<ServerCapacity> capacities,

@@ -18,6 +18,8 @@ namespace {
 // The loss of all replicas of a shard usually means that all servers restart. Replicas then stay
 // in place until this long after every shard has a server again, or after the last change.
 constexpr base::Duration kMassFailureDelay = 3 * rpc::kNodeTimeout;
+// A drain may have a deadline, so it waits only this long for the eviction of a failing server.
+constexpr base::Duration kMaxDrainDelay = 3 * rpc::kNodeTimeout;
 
 }  // namespace
 
@@ -256,9 +258,9 @@ void ReplicaManager::replace_replicas() {
 // One round at a time, and never while a shard has an unsynced replica.
 void ReplicaManager::rebalance_replicas() {
   const protocol::JobState& state = log_.get_pending_state();
+  const bool has_failing_server = get_shares().get_lost_time() > base::Duration::zero();
+  if (!has_failing_server) healthy_time_ = context_.get_running_time();
   if (state.count_under_replicated_shards() > 0) return;
-  // A move could leave a failing server with the only synced replica.
-  if (get_shares().get_lost_time() > base::Duration::zero()) return;
   const std::vector<ServerCapacity> capacities = assessor_.list_capacities();
   const std::vector<int> replica_counts = protocol::count_replicas(get_map());
   bool is_draining = false;
@@ -267,11 +269,18 @@ void ReplicaManager::rebalance_replicas() {
     if (capacities[server_id].availability != Availability::kLive) return;
     is_draining |= get_map().servers(server_id).draining();
   }
-  // After the seal, balance is not worth a delay of the export.
-  if (state.get_phase() == pb::PHASE_SEALED && !is_draining) return;
+  // A move could leave a failing server with the only synced replica.
+  if (has_failing_server &&
+      (!is_draining || context_.get_time_since(healthy_time_) < kMaxDrainDelay)) {
+    return;
+  }
+  // After the seal, balance is not worth a delay of the export, but surviving a zone's loss is.
+  const auto plan_moves = state.get_phase() == pb::PHASE_SEALED && !is_draining
+                              ? plan_zone_separation
+                              : plan_rebalancing;
   const uint64_t version = get_map().version();
-  append_change(plan_rebalancing(get_map(), capacities, context_.options.placement.max_move_count,
-                                 assessor_.list_shard_weights()));
+  append_change(plan_moves(get_map(), capacities, context_.options.placement.max_move_count,
+                           assessor_.list_shard_weights()));
   if (get_map().version() == version) return;
   if (version != last_rebalanced_version_) first_rebalanced_version_ = get_map().version();
   last_rebalanced_version_ = get_map().version();

@@ -85,6 +85,8 @@ class ReplicaManager {
   base::TimePoint mass_failure_end_time_;
   std::optional<base::TimePoint> resource_wait_start_time_;  // Before the first map.
   base::TimePoint slow_check_time_;
+  // The last time at which the job had lost no time to a server.
+  base::TimePoint healthy_time_ = context_.get_running_time();
 };
 
 }  // namespace spotps::coordinator

@@ -116,7 +116,8 @@ bool ServerAssessor::has_unreachable_source(protocol::ServerId server_id) const 
   }
   const auto is_source = [&](const pb::ShardMap::Replica& replica) {
     const ServerHealth& server = servers_.get_servers()[replica.server_id()];
-    return replica.synced() && server.liveness == Liveness::kLive && !server.is_suspected;
+    return replica.synced() && server.liveness == Liveness::kLive && !server.is_suspected &&
+           !reachability_.is_excluded(replica.server_id());
   };
   return std::ranges::any_of(report.stalled_shards(), [&](protocol::ShardId shard) {
     return std::cmp_less(shard, get_map().shards_size()) &&
@@ -133,11 +134,69 @@ bool ServerAssessor::lacks_capacity(const ServerHealth& server) const {
          context_.get_time_since(*server.shortage_time) < rpc::kNodeTimeout;
 }
 
+ServerSet ServerAssessor::list_unreachable_servers(const ServerFailureReport& report) const {
+  ServerSet server_ids;
+  for (const protocol::ServerId server_id : report.unreachable_server_ids) {
+    if (server_id < excused_until_.size() &&
+        context_.get_running_time() >= excused_until_[server_id]) {
+      server_ids.insert(server_id);
+    }
+  }
+  return server_ids;
+}
+
+void ServerAssessor::update_reachability(std::span<const ServerFailureReport> reports) {
+  const base::TimePoint now = context_.get_running_time();
+  excused_until_.resize(servers_.get_servers().size());
+  std::vector<bool> is_lost;
+  for (const ServerHealth& server : servers_.get_servers()) {
+    const protocol::ServerId server_id = is_lost.size();
+    is_lost.push_back(server.liveness == Liveness::kLost);
+    // The failure detector judges a server that this coordinator does not hear either, and pulls
+    // wait on one that lacks memory. Workers' reports lag behind the end of both.
+    const bool has_other_cause =
+        server.liveness == Liveness::kUnknown || server.is_suspected || lacks_capacity(server);
+    if (is_lost.back() || (has_other_cause && !reachability_.is_excluded(server_id)))
+      excused_until_[server_id] = now + rpc::kNodeTimeout;
+  }
+  std::vector<ServerSet> unreachable_sets;
+  if (log_.is_job_running()) {
+    for (const ServerFailureReport& report : reports)
+      unreachable_sets.push_back(list_unreachable_servers(report));
+  }
+  reachability_.update(get_map(), is_lost, unreachable_sets, now);
+}
+
+// See ServerObservation::waiting_fraction. The waits of a worker that is on the other side of a
+// partition show nothing about a server's speed.
+std::vector<double> ServerAssessor::list_waiting_fractions(
+    std::span<const ServerFailureReport> reports) const {
+  const std::vector<int> replica_counts = protocol::count_replicas(get_map());
+  const auto blocks_commits = [&](protocol::ServerId server_id) {
+    return replica_counts[server_id] > 0 && !reachability_.is_excluded(server_id);
+  };
+  std::vector<double> fractions(replica_counts.size());
+  double worker_count = 0;
+  for (const ServerFailureReport& report : reports) {
+    if (!report.is_busy || std::ranges::any_of(list_unreachable_servers(report), blocks_commits))
+      continue;
+    ++worker_count;
+    for (const protocol::ServerId server_id :
+         ServerSet(report.late_server_ids.begin(), report.late_server_ids.end())) {
+      if (server_id < fractions.size()) ++fractions[server_id];
+    }
+  }
+  for (double& fraction : fractions) fraction /= std::max(worker_count, 1.0);
+  return fractions;
+}
+
 void ServerAssessor::update_shares(const std::vector<std::string>& overload_reasons) {
   const bool is_shared = is_shortage_shared(servers_.get_servers());
-  ServerFailureReports reports = workers_.collect_server_failure_reports();
+  const std::vector<ServerFailureReport> reports = workers_.collect_server_failure_reports();
+  update_reachability(reports);
+  const std::vector<double> waiting_fractions = list_waiting_fractions(reports);
   // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
-  const bool awaits_sync_only = reports.busy_worker_count == 0 &&
+  const bool awaits_sync_only = std::ranges::none_of(reports, &ServerFailureReport::is_busy) &&
                                 log_.get_pending_state().count_under_replicated_shards() > 0;
   std::vector<ServerObservation> observations;
   for (const ServerHealth& server : servers_.get_servers()) {
@@ -148,8 +207,7 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
     // A healthy server has a backlog too while it receives replicas.
     const bool is_overloaded = !overload_reasons[server_id].empty() &&
                                log_.get_pending_state().count_under_replicated_shards() == 0;
-    double waiting_fraction = static_cast<double>(reports.worker_counts_by_server[server_id]) /
-                              std::max<double>(reports.busy_worker_count, 1);
+    double waiting_fraction = waiting_fractions[server_id];
     if (is_overloaded) waiting_fraction = 1;
     // In a shared shortage, its replicas would only add to the load of the others.
     if (!log_.is_job_running() || (is_shared && lacks_capacity(server))) waiting_fraction = 0;
@@ -164,14 +222,17 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
                                   ? std::optional(server.report.transferred_bytes())
                                   : std::nullopt,
          .lacks_capacity = lacks_capacity(server),
-         .cannot_copy = has_unreachable_source(server_id)});
+         .cannot_copy = has_unreachable_source(server_id),
+         .is_unreachable = reachability_.is_excluded(server_id)});
   }
   for (const auto& [server_id, description] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
                       context_.get_running_time())) {
     spdlog::warn("server {} {}", get_map().servers(server_id).name(), description);
     if (!shares_.is_evicted(server_id)) continue;
-    last_errors_[server_id] = observations[server_id].cannot_copy
+    const ServerObservation& observation = observations[server_id];
+    last_errors_[server_id] = observation.is_unreachable ? "workers could not reach it"
+                              : observation.cannot_copy
                                   ? "it could not copy replicas from other servers"
                                   : "it was too slow: the job waited for it";
   }

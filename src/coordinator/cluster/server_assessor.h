@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "coordinator/cluster/reachability_policy.h"
 #include "coordinator/cluster/server_capacity.h"
 #include "coordinator/cluster/server_sessions.h"
 #include "coordinator/cluster/share_controller.h"
@@ -41,6 +42,9 @@ class ServerAssessor {
 
  private:
   const pb::ShardMap& get_map() const { return log_.get_pending_state().get_shard_map(); }
+  ServerSet list_unreachable_servers(const ServerFailureReport& report) const;
+  void update_reachability(std::span<const ServerFailureReport> reports);
+  std::vector<double> list_waiting_fractions(std::span<const ServerFailureReport> reports) const;
   bool has_unreachable_source(protocol::ServerId server_id) const;
   bool lacks_capacity(const ServerHealth& server) const;
 
@@ -49,6 +53,9 @@ class ServerAssessor {
   ServerSessions& servers_;
   const WorkerSessions& workers_;
   ShareController shares_;
+  ReachabilityPolicy reachability_;
+  // By server ID: until when another cause explains why the server answers no probe.
+  std::vector<base::TimePoint> excused_until_;
   base::TimePoint checkpoint_time_ = context_.get_running_time();
   SpeedMeter speed_meter_;
   uint64_t metered_map_version_ = 0;

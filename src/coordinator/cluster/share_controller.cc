@@ -31,12 +31,16 @@ base::Duration get_probation(int fault_count) {
   return rpc::kNodeTimeout * (1 << 2 * std::max(fault_count - 1, 0));
 }
 
+bool is_usable(const ServerObservation& observation) {
+  return !observation.is_lost && !observation.is_unreachable;
+}
+
 template <typename Predicate>
 size_t count_machines(const pb::ShardMap& map, std::span<const ServerObservation> observations,
                       Predicate is_counted) {
   std::set<std::string_view> machines;
   for (protocol::ServerId server_id = 0; server_id < observations.size(); ++server_id) {
-    if (!observations[server_id].is_lost && !map.servers(server_id).draining() &&
+    if (is_usable(observations[server_id]) && !map.servers(server_id).draining() &&
         is_counted(server_id)) {
       machines.insert(map.servers(server_id).machine());
     }
@@ -71,10 +75,10 @@ std::vector<ShareController::Reduction> ShareController::update(
     const pb::ShardMap& map, std::span<const ServerObservation> observations,
     uint64_t committed_unit_count, base::TimePoint now) {
   servers_.resize(observations.size(), {.share = 1});
-  const Interval interval = make_interval(map, observations, now);
   const auto unit_count = static_cast<double>(
       committed_unit_count - std::exchange(committed_unit_count_, committed_unit_count));
   if (unit_count > 0) commit_time_ = now;
+  const Interval interval = make_interval(map, observations, now);
   std::vector<ServerActivity> activities;
   for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
     record_observation(servers_[server_id], observations[server_id],
@@ -112,16 +116,34 @@ ShareController::Interval ShareController::make_interval(
     interval.is_shard_unavailable |= !is_available;
   }
   const size_t machine_count = count_machines(map, observations, [](auto) { return true; });
-  interval.has_spare_machine = machine_count > protocol::get_replica_count(map);
+  interval.is_replaceable = list_replaceable_servers(map, observations);
   const auto was_unpunctual = [&](auto id) { return now < servers_[id].irregular_until; };
   are_most_irregular_ = 2 * count_machines(map, observations, was_unpunctual) > machine_count;
   // This coordinator's link is then the likely cause. It delays the log, and with it healthy
   // servers, so at most one fault is assumed: that of its own machine.
-  const bool is_fault_explained =
+  interval.is_fault_explained =
       are_most_irregular_ &&
       count_machines(map, observations, [this](auto id) { return is_evicted(id); }) > 0;
-  interval.may_reduce_shares = interval.has_spare_machine && !is_fault_explained;
   return interval;
+}
+
+std::vector<bool> ShareController::list_replaceable_servers(
+    const pb::ShardMap& map, std::span<const ServerObservation> observations) const {
+  const size_t machine_count = count_machines(map, observations, [](auto) { return true; });
+  // See ServerCapacity::stops_job.
+  bool has_last_resort = false;
+  for (protocol::ServerId server_id = 0; server_id < observations.size(); ++server_id) {
+    has_last_resort |= map.servers(server_id).draining() && is_usable(observations[server_id]) &&
+                       observations[server_id].is_punctual && servers_[server_id].share > 0 &&
+                       get_time_without_commits() >= rpc::kNodeTimeout;
+  }
+  std::vector<bool> is_replaceable;
+  for (const pb::ShardMap::Server& server : map.servers()) {
+    // machine_count includes the server's own machine, unless it is draining.
+    is_replaceable.push_back(machine_count + (server.draining() || has_last_resort ? 1 : 0) >
+                             protocol::get_replica_count(map));
+  }
+  return is_replaceable;
 }
 
 void ShareController::record_observation(Server& server, const ServerObservation& observation,
@@ -134,9 +156,9 @@ void ShareController::record_observation(Server& server, const ServerObservation
   if (has_failed && is_holder && !interval.is_shard_unavailable) add_fault(server, 1);
   server.is_lost = observation.is_lost;
   server.incarnation = incarnation;
-  if (server.is_lost && !is_holder) server.share = 0;
+  if (!is_usable(observation) && !is_holder) server.share = 0;
   if (server.is_lost || has_failed) server.healthy_duration = kZero;
-  if (server.is_lost || observation.waiting_fraction > 0.5 || !observation.is_punctual)
+  if (!is_usable(observation) || observation.waiting_fraction > 0.5 || !observation.is_punctual)
     server.unhealthy_time = update_time_;
   if (update_time_ >= server.irregular_until) server.stall_count = 0;
   if (std::exchange(server.is_punctual, observation.is_punctual) && !observation.is_punctual)
@@ -165,7 +187,7 @@ ServerActivity ShareController::take_activity(protocol::ServerId server_id,
           .tolerated_progress = observation.lacks_capacity ? 0
                                 : is_excused               ? kToleratedProgressWhileCopying
                                                            : kToleratedProgress,
-          .min_cost = may_try && interval.is_fully_synced && interval.has_spare_machine
+          .min_cost = may_try && interval.is_fully_synced && interval.is_replaceable[server_id]
                           ? (is_intermittent(server) ? kIntermittentTrialCost : kTrialCost)
                           : 0};
 }
@@ -181,12 +203,17 @@ std::optional<std::string> ShareController::reduce_share(protocol::ServerId serv
                                                          const ServerObservation& observation,
                                                          const Interval& interval) {
   Server& server = servers_[server_id];
-  if (observation.cannot_copy && interval.has_spare_machine) {
+  if (observation.is_unreachable) {
+    add_fault(server, 2);
+    return "is evicted: it sends heartbeats, but workers cannot reach it";
+  }
+  if (!interval.is_replaceable[server_id]) return std::nullopt;
+  if (observation.cannot_copy) {
     add_fault(server, kMaxFaultCount);
     return "is evicted: it cannot copy replicas from other servers";
   }
   // A server with earlier faults has less credit.
-  if (!interval.may_reduce_shares || !scores_.is_blamed(server_id) ||
+  if (interval.is_fault_explained || !scores_.is_blamed(server_id) ||
       scores_.get_excess(server_id) < kMaxExcess / std::max(server.fault_count, 1)) {
     return std::nullopt;
   }

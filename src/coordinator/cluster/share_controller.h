@@ -23,6 +23,7 @@ struct ServerObservation {
   bool lacks_capacity = false;
   // It finds no source for a replica, although that shard has a synced replica on a live server.
   bool cannot_copy = false;
+  bool is_unreachable = false;  // ReachabilityPolicy excludes it.
 };
 
 // Decides which share of an even number of replicas each server should hold. Every push waits for
@@ -33,8 +34,9 @@ struct ServerObservation {
 // quarter of its share. Waits at the normal rate count a little, as a trial that is repeated only
 // if it has raised the rate. A lack of capacity evicts no server.
 //
-// A server also loses its share when it has been replaced, and when it fails repeatedly. After a
-// probation that grows with each fault, the share doubles in steps. Performs no I/O.
+// A server also loses its share while it is unreachable, when it has been replaced, and when it
+// fails repeatedly. After a probation that grows with each fault, the share doubles in steps.
+// Performs no I/O.
 class ShareController {
  public:
   struct Reduction {
@@ -47,7 +49,7 @@ class ShareController {
                   base::TimePoint now);
 
   // Call several times per second, and before every change of the map. observations matches
-  // map.servers(). Returns the slow servers whose shares it has reduced.
+  // map.servers(). Returns the slow or unreachable servers whose shares it has reduced.
   std::vector<Reduction> update(const pb::ShardMap& map,
                                 std::span<const ServerObservation> observations,
                                 uint64_t committed_unit_count, base::TimePoint now);
@@ -69,7 +71,7 @@ class ShareController {
     return server_id < servers_.size() ? servers_[server_id].share : 0;
   }
 
-  // Returns whether the share is 0 because of slowness or of repeated faults.
+  // Returns whether the share is 0 because of slowness, a partition or repeated faults.
   bool is_evicted(protocol::ServerId server_id) const {
     return server_id < servers_.size() && servers_[server_id].share == 0 &&
            servers_[server_id].fault_count > 1;
@@ -99,12 +101,15 @@ class ShareController {
     std::vector<int> replica_counts;
     bool is_fully_synced = true;
     bool is_shard_unavailable = false;  // All servers of some shard are lost.
-    bool has_spare_machine = false;
-    bool may_reduce_shares = false;
+    // By server ID: the other machines can take its replicas.
+    std::vector<bool> is_replaceable;
+    bool is_fault_explained = false;  // By an earlier eviction.
   };
 
   Interval make_interval(const pb::ShardMap& map, std::span<const ServerObservation> observations,
                          base::TimePoint now);
+  std::vector<bool> list_replaceable_servers(const pb::ShardMap& map,
+                                             std::span<const ServerObservation> observations) const;
   void record_observation(Server& server, const ServerObservation& observation,
                           uint64_t incarnation, bool is_holder, const Interval& interval) const;
   ServerActivity take_activity(protocol::ServerId server_id, const ServerObservation& observation,

@@ -1,7 +1,6 @@
 #include "coordinator/job/worker_sessions.h"
 
 #include <algorithm>
-#include <set>
 
 #include "coordinator/job/job_phase.h"
 #include "protocol/messaging.h"
@@ -104,8 +103,11 @@ void WorkerSessions::handle_report(net::ConnectionId connection, const pb::Worke
                           context_.executor.now());
   session.report_sequence = report.sequence();
   session.report_time = context_.get_running_time();
-  session.is_busy = !report.attempts().empty() || !report.unresponsive_server_ids().empty();
-  session.late_server_ids.assign(report.late_server_ids().begin(), report.late_server_ids().end());
+  session.failure_report = {
+      .is_busy = !report.attempts().empty() || !report.unresponsive_server_ids().empty(),
+      .late_server_ids = {report.late_server_ids().begin(), report.late_server_ids().end()},
+      .unreachable_server_ids = {report.unreachable_server_ids().begin(),
+                                 report.unreachable_server_ids().end()}};
   if (report.map_version() < map_version_) session.map_revision = 0;
 }
 
@@ -263,17 +265,12 @@ void WorkerSessions::close_newest_sessions(size_t max_session_count) {
   for (const net::ConnectionId connection : connections) close_session(connection);
 }
 
-ServerFailureReports WorkerSessions::collect_server_failure_reports() const {
-  ServerFailureReports failure_reports;
+std::vector<ServerFailureReport> WorkerSessions::collect_server_failure_reports() const {
+  std::vector<ServerFailureReport> reports;
   for (const auto& [connection, session] : sessions_) {
-    if (!session.is_busy || !has_recent_report(session)) continue;
-    ++failure_reports.busy_worker_count;
-    const auto& server_ids = session.late_server_ids;
-    for (const protocol::ServerId server_id : std::set(server_ids.begin(), server_ids.end())) {
-      ++failure_reports.worker_counts_by_server[server_id];
-    }
+    if (has_recent_report(session)) reports.push_back(session.failure_report);
   }
-  return failure_reports;
+  return reports;
 }
 
 bool WorkerSessions::has_recent_report(const Session& session) const {

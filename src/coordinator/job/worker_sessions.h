@@ -12,10 +12,11 @@
 
 namespace spotps::coordinator {
 
-// What the workers' latest reports say about the servers.
-struct ServerFailureReports {
-  size_t busy_worker_count = 0;
-  std::map<protocol::ServerId, size_t> worker_counts_by_server;
+// What one worker's latest report says about the servers. The IDs are not validated.
+struct ServerFailureReport {
+  bool is_busy = false;
+  std::vector<protocol::ServerId> late_server_ids;
+  std::vector<protocol::ServerId> unreachable_server_ids;
 };
 
 // Connects the workers to the scheduler, and logs the scheduler's decisions.
@@ -68,7 +69,8 @@ class WorkerSessions {
   // Leaves at most max_session_count sessions, apart from a loader's.
   void close_newest_sessions(size_t max_session_count);
 
-  ServerFailureReports collect_server_failure_reports() const;
+  // Has an entry for each worker with a recent report.
+  std::vector<ServerFailureReport> collect_server_failure_reports() const;
   const UsageMeter& get_usage_meter() const { return usage_meter_; }
 
  private:
@@ -81,8 +83,7 @@ class WorkerSessions {
     base::TimePoint update_time;
     base::TimePoint report_time;
     uint64_t report_sequence = 0;
-    bool is_busy = false;
-    std::vector<protocol::ServerId> late_server_ids;
+    ServerFailureReport failure_report;
   };
   // Workers learn of a change in these without waiting for a heartbeat.
   struct Announcement {

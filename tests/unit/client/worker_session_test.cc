@@ -312,6 +312,24 @@ TEST_F(WorkerSessionTest, ReportsAnUnresponsiveServerUntilAProbeIsAnswered) {
   EXPECT_THAT(take_last_report().unresponsive_server_ids(), IsEmpty());
 }
 
+TEST_F(WorkerSessionTest, ServerThatDelaysAStageIsUnreachableOnlyIfItAnswersNoProbe) {
+  start_attempt(1);
+  start_push(1);
+  run_with_heartbeats(1500ms);
+  const std::vector<SentMessage> probes = network_.take_messages(Message::kPullRequest);
+  ASSERT_EQ(probes.size(), 2);
+  send_reply(probes[0], "pull_reply {}");
+  run_with_heartbeats(1s);
+  EXPECT_THAT(take_last_report().unresponsive_server_ids(), ElementsAre(0, 1));
+  for (int count = 0; count < 4; ++count) {
+    run_with_heartbeats(1s);
+    for (const SentMessage& probe : network_.take_messages(Message::kPullRequest)) {
+      if (probe.address == probes[0].address) send_reply(probe, "pull_reply {}");
+    }
+  }
+  EXPECT_THAT(take_last_report().unreachable_server_ids(), ElementsAre(1));
+}
+
 TEST_F(WorkerSessionTest, ServerIsLateOnlyIfTheLookupOfItsNameTimesOut) {
   network_.resolving_address = "s1";
   start_attempt(1);
