@@ -288,7 +288,7 @@ TEST_F(ThreeZonePartitionTest, TheOtherZoneTakesOverIfTheRemainingWorkersAreRevo
 }
 
 TEST_F(ThreeZonePartitionTest, AZoneThatOnlyItsOwnWorkersReachIsEvicted) {
-  cut_links(list_workers(4, 12), list_servers({1, 4}));
+  cut_links(list_workers(6, 12), list_servers({1, 4}));
   measure_throughput(4s);
   EXPECT_EQ(list_servers_without_replicas(), list_servers({1, 4}));
   measure_throughput(4s);

@@ -125,6 +125,9 @@ void ReachabilityPolicy::update(const pb::ShardMap& map, const std::vector<bool>
     return static_cast<double>(candidate.score) <=
            kMinEvictionGain * static_cast<double>(baseline.score);
   });
+  has_unresolved_partition_ =
+      !evictions.empty() ||
+      (baseline.score == 0 && !std::ranges::all_of(unreachable_sets, &ServerSet::empty));
   excluded_ids_ = std::move(baseline.excluded_ids);
   if (evictions.empty()) return eviction_wait_start_time_.reset();
   if (!eviction_wait_start_time_) eviction_wait_start_time_ = now;

@@ -27,8 +27,12 @@ class ReachabilityPolicy {
   // Returns whether the server should have no replica.
   bool is_excluded(protocol::ServerId server_id) const { return excluded_ids_.contains(server_id); }
 
+  // Returns whether a partition stops all workers, or an eviction for one is about to be decided.
+  bool has_unresolved_partition() const { return has_unresolved_partition_; }
+
  private:
   ServerSet excluded_ids_;
+  bool has_unresolved_partition_ = false;
   // Since when an eviction has been worthwhile, without an interruption.
   std::optional<base::TimePoint> eviction_wait_start_time_;
 };

@@ -194,6 +194,7 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
   const bool is_shared = is_shortage_shared(servers_.get_servers());
   const std::vector<ServerFailureReport> reports = workers_.collect_server_failure_reports();
   update_reachability(reports);
+  if (reachability_.has_unresolved_partition()) shares_.reset_scores();
   const std::vector<double> waiting_fractions = list_waiting_fractions(reports);
   // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
   const bool awaits_sync_only = std::ranges::none_of(reports, &ServerFailureReport::is_busy) &&

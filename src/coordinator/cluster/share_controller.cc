@@ -103,6 +103,11 @@ std::vector<ShareController::Reduction> ShareController::update(
   return reductions;
 }
 
+void ShareController::reset_scores() {
+  for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id)
+    scores_.reset_score(server_id);
+}
+
 ShareController::Interval ShareController::make_interval(
     const pb::ShardMap& map, std::span<const ServerObservation> observations, base::TimePoint now) {
   Interval interval{.duration = now - std::exchange(update_time_, now),

@@ -63,6 +63,9 @@ class ShareController {
   // one.
   bool are_most_irregular() const { return are_most_irregular_; }
 
+  // For when the recent waits have a cause other than the servers' speeds.
+  void reset_scores();
+
   // For a server that takes back its replicas after a restart.
   void restore_whole_share(protocol::ServerId server_id) { servers_[server_id].share = 1; }
 

@@ -12,6 +12,11 @@ using Message = pb::Message;
 
 using CoordinatorLinkTest = SessionFixture;
 
+std::vector<SentMessage> remove_reachability_probes(std::vector<SentMessage> pulls) {
+  std::erase_if(pulls, [](const SentMessage& pull) { return pull.message.request_id() == 0; });
+  return pulls;
+}
+
 TEST_F(CoordinatorLinkTest, FollowsAHintToTheActiveCoordinator) {
   send_reply(wait_for_hello(), R"(not_leader { leader_address: "elsewhere" })");
   EXPECT_EQ(wait_for_hello().address, "elsewhere");
@@ -163,9 +168,9 @@ TEST_F(WorkerSessionTest, PullTimeoutAllowsForALargeReply) {
   session_.pull(1, {{0, base::Buffer::copy_from("keys"), kReplyBytes}}, [](const auto&) {});
   take_message(Message::kPullRequest);
   run_with_heartbeats(5s);
-  EXPECT_EQ(network_.take_messages(Message::kPullRequest).size(), 0);
+  EXPECT_EQ(remove_reachability_probes(network_.take_messages(Message::kPullRequest)).size(), 0);
   run_with_heartbeats(2s);
-  EXPECT_GT(network_.take_messages(Message::kPullRequest).size(), 0);
+  EXPECT_GT(remove_reachability_probes(network_.take_messages(Message::kPullRequest)).size(), 0);
 }
 
 TEST_F(WorkerSessionTest, PullsAvoidASlowReplicaAndReturnWhenItRecovers) {
@@ -307,7 +312,9 @@ TEST_F(WorkerSessionTest, ReportsAnUnresponsiveServerUntilAProbeIsAnswered) {
   EXPECT_THAT(take_last_report().unresponsive_server_ids(), ElementsAre(1));
   send_update("revoked_attempt_ids: 1");
   run_with_heartbeats(250ms);
-  send_reply(take_message(Message::kPullRequest), "pull_reply {}");
+  const auto probes = remove_reachability_probes(network_.take_messages(Message::kPullRequest));
+  ASSERT_EQ(probes.size(), 1);
+  send_reply(probes[0], "pull_reply {}");
   run_with_heartbeats(500ms);
   EXPECT_THAT(take_last_report().unresponsive_server_ids(), IsEmpty());
 }

@@ -62,7 +62,9 @@ TEST_F(ReachabilityPolicyTest, KeepsTheLargestSetThatCanCommit) {
 
 TEST_F(ReachabilityPolicyTest, WaitsForTheReportsOfBothSides) {
   EXPECT_EQ(run_for(500ms, {{5, {0, 3}}, {1, {}}}), ServerSet());
-  EXPECT_EQ(run_for(600ms, {{5, {0, 3}}, {7, {1, 4}}}), ServerSet({1, 4}));
+  EXPECT_TRUE(policy.has_unresolved_partition());
+  EXPECT_EQ(run_for(700ms, {{5, {0, 3}}, {7, {1, 4}}}), ServerSet({1, 4}));
+  EXPECT_FALSE(policy.has_unresolved_partition());
 }
 
 TEST_F(ReachabilityPolicyTest, ChangesSidesOnlyForALargeGain) {
@@ -75,6 +77,7 @@ TEST_F(ReachabilityPolicyTest, ChangesSidesOnlyForALargeGain) {
 TEST_F(ReachabilityPolicyTest, LostServersDoNotRemain) {
   is_lost = {false, false, false, true, true, true};
   EXPECT_EQ(run_for(2s, {{12, {0, 1}}}), ServerSet());
+  EXPECT_TRUE(policy.has_unresolved_partition());
   EXPECT_EQ(run_for(2s, {{12, {0}}}), ServerSet({0}));
 }
 
