@@ -11,6 +11,7 @@ using testing::IsEmpty;
 using Message = pb::Message;
 
 using CoordinatorLinkTest = SessionFixture;
+using SentMessage = ScriptedNetwork::SentMessage;
 
 std::vector<SentMessage> remove_reachability_probes(std::vector<SentMessage> pulls) {
   std::erase_if(pulls, [](const SentMessage& pull) { return pull.message.request_id() == 0; });
