@@ -1,7 +1,7 @@
 # Servers that most workers could not reach were judged slower, and kept their replicas
 
 - **Status:** fixed
-- **Severity:** 3
+- **Severity:** 2
 - **Area:** Servers
 - **Found by:** an independent test of 0.5.0
 - **Test:** `tests/simulation/degraded_machine_test.cc::AZoneThatOnlyItsOwnWorkersReachIsEvicted`

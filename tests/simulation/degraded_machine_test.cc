@@ -242,6 +242,22 @@ TEST_F(TwoZonePartitionTest, TheLargerZoneIsEvictedIfNoWorkerReachesIt) {
   expect_return_after_healing();
 }
 
+TEST_F(TwoZonePartitionTest, TheOnlyCoordinatorThatWorkersReachTakesOver) {
+  for (const size_t offset : {1, 2, 2, 1, 1, 2}) {
+    const size_t reachable_index = (find_active_index() + offset) % 3;
+    const uint64_t term = get_status().term();
+    for (size_t index = 0; index < 3; ++index) {
+      if (index != reachable_index)
+        cut_links(list_workers(0, 12), {cluster.coordinators[index].name});
+    }
+    simulator.run_for(6s);
+    ASSERT_EQ(find_active_index(), reachable_index);
+    ASSERT_EQ(get_status().term(), term + 1);
+    cluster.network.heal_all_links();
+    EXPECT_GE(measure_throughput(3s).relative_rate, 0.5);
+  }
+}
+
 // Some shards have both replicas on unreachable servers, and keep one until its copy is synced.
 TEST_F(ZonelessPartitionTest, MostServersAreEvictedIfNoWorkerReachesThem) {
   cut_links(list_workers(0, 12), list_servers({0, 1, 2, 3}));

@@ -1,5 +1,6 @@
 #include "coordinator/cluster/leader_monitor.h"
 
+#include "coordinator/cluster/standby_sessions.h"
 #include "protocol/messaging.h"
 
 namespace spotps::coordinator {
@@ -38,7 +39,10 @@ std::string LeaderMonitor::check_leader(base::TimePoint read_time) {
         context_.options.coordinator_addresses.size() == 1 || detector_.has_failed(read_time);
     return is_alone ? "the last term was this coordinator's" : "";
   }
-  if (has_resigned_) return fmt::format("{} is no longer active", leader);
+  if (has_resigned_) {
+    if (context_.get_running_time() < earliest_succession_time_) return {};
+    return fmt::format("{} is no longer active", leader);
+  }
   // Only a leader that has answered in this term is deposed without a silence in the store.
   // Otherwise two coordinators that cannot reach each other would depose each other in turn.
   const bool has_just_refused =
@@ -108,6 +112,9 @@ void LeaderMonitor::handle_ping_reply(net::ConnectionId connection,
     if (reply.is_busy() || reply.late_ms() > 0) comparison_.forget_leader_delays();
     last_reply_time_ = context_.get_running_time();
     detector_.record_heartbeat(last_reply_time_);
+    const bool is_other_standby_better = count_redirected_peers(reply) > redirected_peer_counts_;
+    earliest_succession_time_ =
+        last_reply_time_ + (is_other_standby_better ? rpc::kNodeTimeout : base::Duration::zero());
   } else if (reply.term() == term_.term()) {
     // A lower term would mean that the leader has not yet learned that its first batch is durable.
     has_resigned_ = true;
@@ -150,6 +157,7 @@ void LeaderMonitor::tick() {
       comparison_.is_leader_worse() ? rpc::kNodeTimeout : base::Duration::zero();
   ping.set_late_ms(std::max(late_duration_, min_late_duration) / std::chrono::milliseconds(1));
   count_redirects(ping);
+  redirected_peer_counts_ = count_redirected_peers(ping);
   protocol::send_message(context_.transport, connection_, message);
 }
 

@@ -68,6 +68,10 @@ class LeaderMonitor {
   // The start of the last connection, if it failed before any reply.
   std::optional<base::TimePoint> refusal_time_;
   bool has_resigned_ = false;
+  // See count_redirected_peers. Of the last ping.
+  std::pair<uint32_t, uint32_t> redirected_peer_counts_;
+  // After a resignation, a standby that more peers reach has until then to take over.
+  base::TimePoint earliest_succession_time_;
 
   uint64_t write_count_ = 0;
   // When the last write was seen, or else when the latest series of successful reads began.

@@ -18,6 +18,14 @@ void StandbySessions::handle_ping(net::ConnectionId connection, const pb::Coordi
   reply.mutable_coordinator_ping()->set_is_active(true);
   reply.mutable_coordinator_ping()->set_is_busy(is_busy_);
   reply.mutable_coordinator_ping()->set_late_ms(stall_time_ / std::chrono::milliseconds(1));
+  // The reply has the counts of the best other standby, which then succeeds this coordinator.
+  std::pair<uint32_t, uint32_t> peer_counts;
+  for (const auto& [other_connection, other] : standbys_) {
+    if (other.ping.address() != ping.address() && other.ping.term() == term_)
+      peer_counts = std::max(peer_counts, count_redirected_peers(other.ping));
+  }
+  reply.mutable_coordinator_ping()->set_redirected_server_count(peer_counts.first);
+  reply.mutable_coordinator_ping()->set_redirected_worker_count(peer_counts.second);
   protocol::send_message(context_.transport, connection, reply);
 }
 

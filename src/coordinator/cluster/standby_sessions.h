@@ -1,12 +1,20 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "coordinator/coordinator_context.h"
 #include "protocol/messages.pb.h"
 
 namespace spotps::coordinator {
+
+// Orders standbys by the servers, and then the workers, that reach them and not the leader.
+inline std::pair<uint32_t, uint32_t> count_redirected_peers(const pb::CoordinatorPing& ping) {
+  return {ping.redirected_server_count(),
+          std::max(ping.redirected_worker_count(), ping.departed_worker_count())};
+}
 
 // The active coordinator's view of the standbys that ping it.
 class StandbySessions {
