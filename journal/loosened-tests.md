@@ -189,3 +189,24 @@ These trials on real processes ended with exact sums. Each is one run on a loade
 | A server stops during pushes of 40 MB from six workers | 2.9 s; no other server fails |
 | Copies: on MinIO in 8 parts, of 140 files, on a disk that is or becomes full, and after a restore with and without them | No copy is left. A full disk gives a warning, and the file is streamed. |
 | CPU overload, and custom programs with four workers | [Two](bugs/overloaded-leaders-resign-in-turn.md) [bugs](bugs/first-spare-blocks-programs.md) |
+
+## Changes from 0474c31a to fd647d72
+
+An independent review, by reading; the first row also by runs. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `test_errors_are_within_half_a_step_on_every_shard` | **Looser, and necessary:** 0.502 steps instead of 0.501. The fraction that [removes the bias](bugs/int2-wire-is-biased.md) raises the exact bound from 0.5 to 0.5 + 1/512 = 0.50195. On the test's updates, the largest error went from 0.499999 to 0.50186, and 95 of 400,000 exceed 0.501. The margin above the exact bound is smaller than before. |
+| `ExtremeValuesAffectOnlyTheirGroup` | As strict. It required the clamp, which was the bug; it now checks both sides of the limit. |
+| `test_buffers_are_read_as_of_one_commit` | Stricter: two buffers, two row widths, and one value for all |
+| `test_layers_are_pulled_exactly_and_learn_alike_from_8_bit_gradients`, `test_runs_of_a_large_job_have_each_row_once` | Stricter: pulls must be exact, and the pushes must still be rounded |
+| The random sequences of `test_row_gradients.py`; `test_selected_inputs_get_the_gradient_of_a_lookup_before_growth` | Stricter: three more operations run with growth, and the expected failure must pass |
+| `test_operations_that_would_lose_a_gradient_raise` | As strict. The two removed refusals must now equal PyTorch in the sequences. The early penalty still raises, with another message. |
+| `test_pass_that_misses_all_lookups_gives_a_warning` | Deleted with the warning. Its pass must now yield the gradient. |
+| `test_lookups_read_the_parameter` | As strict. It undoes its change, whose refusal has its own test. |
+| `TheClientRefusesWhatCannotBeQuantized` | As strict. A repeated key is now summed, which `test_updates_of_a_key_are_summed_whatever_their_bit_counts` checks. |
+| `ValuesWithoutGradientsDoNotChange` | Narrower, like the rule: `adam` runs with rule version 2. For version 3, `AdamDecaysEveryValueOfAParameterWithAGradient` requires that a bias without a gradient stays. |
+| `--model integer --dense-rows`, the workload of fault tests | **Narrower:** a run of several units now pushes float32, so only single units push 4 bits. The sums are as exact. A run's quantized sum could not be checked exactly. |
+| `test_job_continues_after_kills_during_recovery`, `test_slow_etcd_member_loses_the_raft_leadership` | As strict: `etcdctl` only gains its TLS options |
+| `test_custom_job_is_restored_only_unchanged`, `test_open_windows_and_unadmitted_keys_are_restored` | As strict. They pass `--restore` where a restore is expected, and no assertion changed. |
+| The simulation's restores | As strict. The separate cancellation went with its code, and the replacement is now checked. Stopped workers restart after the submission instead of before it. |

@@ -18,7 +18,10 @@ MAX_VALUE_COUNT = 1 << 34
 # These methods and functions act on the parameter itself, and not on its values.
 IDENTITY_METHOD_NAMES = frozenset([
     "__deepcopy__", "__delete__", "__get__", "__hash__", "__len__", "__reduce_ex__", "__repr__",
-    "__set__", "detach", "register_hook", "register_post_accumulate_grad_hook", "retain_grad"])
+    "__set__", "detach", "dim", "numel", "register_hook", "register_post_accumulate_grad_hook",
+    "retain_grad", "size"])
+# PyTorch and libraries find a parameter's accumulator as the input of parameter.view_as(parameter).
+ACCUMULATOR_QUERY_NAMES = ("expand_as", "view_as")
 BACKWARD_FUNCTION_NAMES = ("backward", "grad")
 DIFFERENTIABLE_PROPERTY_NAMES = ("H", "T", "mH", "mT", "real")
 
@@ -59,6 +62,19 @@ class AttachValues(torch.autograd.Function):
     @staticmethod
     def backward(context: Any, *gradients: torch.Tensor | None) -> tuple[torch.Tensor | None, None]:
         return gradients[0], None
+
+
+class ExposeAccumulator(torch.autograd.Function):
+    """Returns view through a node whose first input is parameter, which gets no gradient."""
+
+    @staticmethod
+    def forward(context: Any, parameter: torch.Tensor, view: torch.Tensor) -> torch.Tensor:
+        context.set_materialize_grads(False)
+        return view.detach()
+
+    @staticmethod
+    def backward(context: Any, *gradients: torch.Tensor | None) -> tuple[None, torch.Tensor | None]:
+        return None, gradients[0]
 
 
 class GradientPath:
@@ -112,6 +128,16 @@ def acts_on_identity(function: Any) -> bool:
     return name in IDENTITY_METHOD_NAMES or (name.endswith("_") and not name.endswith("__"))
 
 
+def is_accumulator_query(function: Any, args: Any) -> bool:
+    return (getattr(function, "__name__", "") in ACCUMULATOR_QUERY_NAMES
+            and len(args) == 2 and args[0] is args[1])
+
+
+def is_in_function_transform() -> bool:
+    """The transforms of torch.func refuse the functions of GradientPath."""
+    return bool(getattr(torch._C, "_are_functorch_transforms_active", lambda: False)())
+
+
 class RowParameter(torch.nn.Parameter):
     """The class of a parameter while it is in view_functions. Operators get its view."""
 
@@ -119,8 +145,10 @@ class RowParameter(torch.nn.Parameter):
     def __torch_function__(cls, function: Any, types: Any, args: Any = (),
                            kwargs: Any = None) -> Any:
         kwargs = kwargs or {}
-        if (torch.is_grad_enabled()
+        if (torch.is_grad_enabled() and not is_in_function_transform()
                 and getattr(function, "__name__", "") not in BACKWARD_FUNCTION_NAMES):
+            if is_accumulator_query(function, args):
+                return ExposeAccumulator.apply(args[0], replace_parameters(args[0]))
             kept_count = int(acts_on_identity(function))
             args = (*args[:kept_count], *map(replace_parameters, args[kept_count:]))
             kwargs = {name: replace_parameters(value) for name, value in kwargs.items()}

@@ -323,6 +323,50 @@ def test_custom_function_takes_a_grown_parameter(tmp_path, few_spare_rows, passe
     assert table.values.ravel().tolist() == [3, 3, 2, 2, 2]
 
 
+@pytest.mark.parametrize("method_name", ["view_as", "expand_as"])
+def test_hook_of_the_accumulator_gets_the_gradient(tmp_path, few_spare_rows, method_name):
+    """get_gradient_edge and register_multi_grad_hook find the accumulator in this way."""
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+    parameter, gradients = network.table_rows, []
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            alias = getattr(parameter, method_name)(parameter)
+            accumulator = alias.grad_fn.next_functions[0][0]
+            accumulator.register_hook(lambda *_: gradients.append(parameter.grad[:5, 0].tolist()))
+            loss = network(IDS[:2]).sum() + network(IDS).sum()
+            (loss + getattr(parameter, method_name)(parameter).sum()).backward()
+
+    run_unit(network, tmp_path / "out", process_unit)
+    assert gradients == [[3, 3, 2, 2, 2]]
+
+
+@pytest.mark.skipif(not hasattr(torch, "func"), reason="requires PyTorch 2")
+def test_function_transform_reads_the_parameter(tmp_path):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            loss = network(IDS).sum()
+            penalties = torch.func.vmap(lambda scale: (scale * network.table_rows).sum())(IDS)
+            (loss + penalties.sum()).backward()
+
+    table = run_unit(network, tmp_path / "out", process_unit)["rows"]
+    assert table.values.ravel().tolist() == [11] * 5
+
+
+def test_size_queries_do_not_restrict_the_first_growth(tmp_path, few_spare_rows):
+    network = spotps_torch.Embedding("rows", 1, optimizer="add")
+    parameter = network.table_rows
+
+    def process_unit(unit):
+        with spotps_torch.train_unit(network, unit):
+            assert (parameter.numel(), parameter.size(), parameter.dim()) == (2, (2, 1), 2)
+            (network(IDS).sum() + checkpoint(torch.sum, parameter, use_reentrant=True)).backward()
+
+    assert run_unit(network, tmp_path / "out", process_unit)["rows"].values.tolist() == [[2]] * 5
+
+
 def test_lookups_read_the_parameter(tmp_path):
     network = spotps_torch.Embedding("rows", 1, optimizer="add", padding_idx=1)
 
