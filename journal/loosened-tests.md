@@ -210,3 +210,6 @@ An independent review, by reading; the first row also by runs. The verdicts are 
 | `test_job_continues_after_kills_during_recovery`, `test_slow_etcd_member_loses_the_raft_leadership` | As strict: `etcdctl` only gains its TLS options |
 | `test_custom_job_is_restored_only_unchanged`, `test_open_windows_and_unadmitted_keys_are_restored` | As strict. They pass `--restore` where a restore is expected, and no assertion changed. |
 | The simulation's restores | As strict. The separate cancellation went with its code, and the replacement is now checked. Stopped workers restart after the submission instead of before it. |
+
+The reviewer then changed two of these tests, [with a fix](bugs/skipped-batches-hide-changed-parameter.md); nobody else has checked that. `test_state_that_cannot_be_stored_is_refused` runs each refusal
+in its own job, requires that the push raises, and has the case of `table_rows` from `test_operations_that_would_lose_a_gradient_raise`.

@@ -4,7 +4,7 @@
 - **Severity:** 1
 - **Area:** Clients
 - **Found by:** an independent test of 0.5.0
-- **Test:** `tests/cluster/clients/test_dense_state.py::test_state_that_cannot_be_stored_is_refused`; `tests/cluster/clients/test_row_gradients.py::test_operations_that_would_lose_a_gradient_raise`
+- **Test:** `tests/cluster/clients/test_dense_state.py::test_state_that_cannot_be_stored_is_refused`
 
 A moving average in a frozen parameter was published as 0 instead of 100, and one in a buffer that started as `None` was missing. The layout lists its names once, and a
 unit compared only those buffers with their pulled values.

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from spotps import _native
+from spotps.torch.table_module import UnstorableStateError
 from spotps.unit import Unit
 
 ASSIGNMENT_NAMES = ("assign", "assign_values", "initialize_rows", "renew_rows")
@@ -46,12 +47,16 @@ class WriteRecorder:
 def buffer_atomically(unit: Unit) -> Iterator[Unit]:
     """Yields a copy of unit, whose writes reach unit only if the block raises nothing.
 
-    Their arrays must not change until the block ends.
+    Their arrays must not change until the block ends. An UnstorableStateError also fails unit.
     """
     recorder = WriteRecorder(unit._native_unit)
     recording_unit = copy.copy(unit)
     recording_unit._native_unit = cast(_native.Unit, recorder)
-    yield recording_unit
+    try:
+        yield recording_unit
+    except UnstorableStateError as error:  # A program that skips refused batches would skip all.
+        unit._native_unit.fail_as_invalid(str(error))
+        raise
     try:
         for write in recorder.writes:
             write()

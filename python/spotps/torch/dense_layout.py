@@ -16,7 +16,7 @@ from spotps._native import copy_segments, max_row_matrix_count
 from spotps.torch.dense_buffers import BufferLayout, convert_buffer
 from spotps.torch.dense_rows import FIRST_HEADER_KEY, FIRST_PARAMETER_KEY, Keys, Values, make_keys
 from spotps.torch.matrix_packing import Block, list_matrices, pack_blocks
-from spotps.torch.table_module import list_stored_parameters
+from spotps.torch.table_module import UnstorableStateError, list_stored_parameters
 
 # The header has a byte in each value: the magic number, the version, and a digest of the names and
 # shapes. From version 3 there follow a digest of the parameters' positions, whether each parameter
@@ -103,11 +103,11 @@ class DenseLayout:
         return dict(zip(self._parameter_names, self.list_parameters()))
 
     def check_names(self, table: str) -> None:
-        """Raises ValueError if the module has gained state that has no rows."""
+        """Raises UnstorableStateError if the module has gained state that has no rows."""
         names = {*self._parameter_names, *self._buffer_names}
         for name in itertools.chain(*list_state_names(self._module)):
             if name not in names:
-                raise ValueError(
+                raise UnstorableStateError(
                     f"{name!r} of table {table!r} was None or missing when the module's first unit "
                     "started, so it cannot be stored; give it an initial tensor, or register a "
                     "buffer that is only a cache with persistent=False")

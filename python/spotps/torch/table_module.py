@@ -20,6 +20,10 @@ ROWS_NAME = "table_rows"
 MAX_ROUNDING_ERROR_COUNT = 4
 
 
+class UnstorableStateError(ValueError):
+    """The program changes state that its table cannot store, so skipping a batch does not help."""
+
+
 def list_stored_parameters(module: torch.nn.Module) -> dict[str, torch.nn.Parameter]:
     """Returns the parameters of module by name, without the rows of sparse tables."""
     row_ids = {id(getattr(submodule, ROWS_NAME, None)) for submodule in module.modules()
@@ -34,7 +38,7 @@ def copy_values(tensor: torch.Tensor) -> Values:
 
 
 def check_unchanged(table: str, name: str, parameter: torch.Tensor, pulled_values: Values) -> None:
-    """Raises ValueError unless parameter has pulled_values.
+    """Raises UnstorableStateError unless parameter has pulled_values.
 
     A change cannot be stored: its assignment would undo the steps of concurrent units.
     """
@@ -45,10 +49,11 @@ def check_unchanged(table: str, name: str, parameter: torch.Tensor, pulled_value
     magnitude = abs(pulled_values).max(initial=1, where=np.isfinite(pulled_values))
     if values.shape != pulled_values.shape or not np.allclose(
             values, pulled_values, 0, MAX_ROUNDING_ERROR_COUNT * epsilon * magnitude, True):
-        raise ValueError(
+        raise UnstorableStateError(
             f"parameter {name!r} of table {table!r} was changed inside train_unit, but only its "
             "gradient is stored; keep such state in a buffer, apply a constraint such as max_norm "
-            "to the output, and initialize parameters before the first unit")
+            "to the output, compute with weight * mask, and initialize parameters before the first "
+            "unit")
 
 
 class TableModule(torch.nn.Module):

@@ -73,7 +73,7 @@ class UnitRows:
         self.parameter.__class__ = self._parameter_class
 
     def check_values(self) -> None:
-        """Raises ValueError if the program has changed a row."""
+        """Raises UnstorableStateError if the program has changed a row."""
         pulled_values = self._pulled_values
         check_unchanged(self._table, ROWS_NAME, self.parameter.detach()[:len(self.keys)],
                         np.concatenate(pulled_values) if pulled_values[1:] else pulled_values[0])

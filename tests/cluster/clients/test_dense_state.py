@@ -282,27 +282,37 @@ def test_storage_refuses_values_that_it_would_change(tmp_path):
     check_refusal("weight", module)
 
 
-def test_state_that_cannot_be_stored_is_refused(tmp_path):
+STATE_CHANGES = {
+    "'weight' of table 'dense' was changed": lambda _, module: module.weight.data.clamp_(max=0),
+    "'bias' of table 'dense' was changed": lambda _, module: module.bias.add_(1e-4),
+    "'center' of table 'dense' was None":
+        lambda _, module: module.register_buffer("center", torch.ones(4)),
+    "'table_rows' of table 'rows' was changed":
+        lambda embedding, _: embedding.table_rows.data[0].add_(0.001)}
+
+
+@pytest.mark.parametrize("message", STATE_CHANGES)
+def test_state_that_cannot_be_stored_is_refused(tmp_path, message):
     torch.manual_seed(0)
     module = make_module(center=None)
     module.register_buffer("cache", None, persistent=False)
     module.bias.requires_grad_(False)
-    dense = spotps_torch.Dense("dense", module)
-    changes = {"'weight' of table 'dense' was changed": lambda: module.weight.data.clamp_(max=0),
-               "'bias' of table 'dense' was changed": lambda: module.bias.add_(1e-4),
-               "'center' of table 'dense' was None":
-               lambda: module.register_buffer("center", torch.ones(4))}
-
-    def process_unit(unit):
-        with spotps_torch.train_unit(dense, unit):
-            module.cache = torch.ones(4)
-            module.weight.data.add_(0.3).sub_(0.3)
-        for message, change_state in changes.items() if unit.clock == 1 else []:
-            with pytest.raises(ValueError, match=message), spotps_torch.train_unit(dense, unit):
-                change_state()
-
-    run_custom_job(spotps.Job(spotps_torch.make_tables(dense), 1, 2), tmp_path / "out",
-                   process_unit)
+    embedding = spotps_torch.Embedding("rows", 1, optimizer="add")
+    network = torch.nn.ModuleList([embedding, spotps_torch.Dense("dense", module)])
+    job = spotps.Job(spotps_torch.make_tables(network), 1, 2)
+    with spotps.LocalCluster(job, tmp_path / "out") as cluster:
+        with cluster.connect_worker(pipeline_depth=1) as worker:
+            unit = worker.next_unit()
+            with spotps_torch.train_unit(network, unit):
+                module.cache = torch.ones(4)
+                module.weight.data.add_(0.3).sub_(0.3)
+            unit.push()
+            unit = worker.next_unit()
+            with pytest.raises(ValueError, match=message), spotps_torch.train_unit(network, unit):
+                embedding(torch.arange(5)).sum().backward()
+                STATE_CHANGES[message](embedding, module)
+            with pytest.raises(spotps.Error, match="already pushed, failed or released"):
+                unit.push()
 
 
 def test_refused_gradient_buffers_nothing_in_any_module(tmp_path):

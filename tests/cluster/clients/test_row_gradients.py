@@ -272,10 +272,6 @@ def test_operations_that_would_lose_a_gradient_raise(tmp_path, few_spare_rows):
     parameter = network.table_rows
 
     def process_unit(unit):
-        with pytest.raises(ValueError, match="'table_rows' of table 'rows' was changed"):
-            with spotps_torch.train_unit(network, unit):
-                network(IDS).sum().backward()
-                parameter.data[0] += 0.001
         with pytest.raises(RuntimeError, match="size"), spotps_torch.train_unit(network, unit):
             total = torch.zeros_like(parameter)
             network(IDS).sum().backward()
