@@ -17,9 +17,11 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [One coordinator log never recovers by itself](minority-recovery.md)
 - [Removing another coordinator's learner](learner-revocation.md)
 - [Running etcd's supervisor in the simulation](supervisor-simulation.md)
+- [The bounds of the commit log](bounded-commit-log.md)
 
 ## Scheduling
 
+- [Deciding a partition from who reaches whom](network-partitions.md)
 - [One rule for backup attempts](one-backup-rule.md)
 - [What each scheduling mechanism gains](scheduling-mechanisms.md)
 - [Splitting the scheduler](scheduler-parts.md)
@@ -85,6 +87,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 
 ## Input
 
+- [The roles of columns change only if the command says so](column-roles.md)
 - [Reading input as its owner means it](reading-input.md)
 - [Input speed](input-speed.md)
 - [Reading any range of any input](input-splitting.md)
@@ -98,6 +101,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 
 ## Models and quality
 
+- [One gate for built-in and custom models](one-gate.md)
+- [Intercepts and default embeddings of the deep model](additive-parameters.md)
 - [The update rule](update-rule.md)
 - [The summed rule of release 0.1.0](summed-rule.md)
 - [The amplified local pass](amplified-pass.md)
@@ -126,6 +131,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 
 ## Jobs and operations
 
+- [Replacing a job in one log record](atomic-restore.md)
+- [Keeping other users out of `train`](local-cluster-owner.md)
 - [The cluster outlives its jobs, and a job that cannot go on pauses](job-life-cycle.md)
 - [Unattended nights](unattended-nights.md)
 - [The submitter exports the model and loads a warm start](submitter-exports-and-loads.md)

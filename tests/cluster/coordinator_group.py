@@ -93,15 +93,19 @@ class CoordinatorGroup:
 
     def wait_for_voters(self, indexes=(0, 1, 2)):
         """Waits until exactly these members vote and are registered. Returns {index: member ID}."""
+        def read_voter_records(index):
+            records = self.run_etcdctl(index, "get", "--prefix", VOTER_KEY_PREFIX) or {}
+            return {base64.b64decode(entry["value"]) for entry in records.get("kvs", [])}
+
         def find_voters():
             if not all(self.run_etcdctl(index, "get", "x", timeout_seconds=1) for index in indexes):
                 return None
             members = (self.run_etcdctl(indexes[0], "member", "list") or {}).get("members", [])
             voters = {self.addresses.index(member["name"]): member["ID"] for member in members
                       if "name" in member and not member.get("isLearner")}
-            records = self.run_etcdctl(indexes[0], "get", "--prefix", VOTER_KEY_PREFIX) or {}
-            values = {base64.b64decode(entry["value"]).decode() for entry in records.get("kvs", [])}
-            are_registered = values >= {f"voter {member_id}" for member_id in voters.values()}
+            expected_values = {b"voter %d" % member_id for member_id in voters.values()}
+            # The reads are linearizable, so members differ only if a test has damaged a disk.
+            are_registered = any(read_voter_records(index) >= expected_values for index in indexes)
             return voters if sorted(voters) == sorted(indexes) and are_registered else None
         return wait_until(find_voters, f"members {indexes} vote")
 
