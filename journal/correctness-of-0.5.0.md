@@ -121,7 +121,7 @@ These ran on `feab5919`, side by side on 32 cores at a load of 50 to 100. The on
 - The comparison with 0.4.0 on 1,936 files found no different reading. The 19 new refusals are the changelog's backslash in a quoted cell.
 - `make test` in the minimal root failed in one test at `68a870e0`, which read Parquet without requiring that module. It now requires it.
   At `7e5bb208`, beside the CI's builds and sanitized tests, `test_replicas_of_a_lost_server_do_not_move_where_they_cannot_fit` failed instead: status said that a server was out of memory, and not that the others lack the memory for the lost replicas.
-  A rebalancing of 14 shards had begun 0.2 s before the test killed its server. That is probably a race in the test's setup, and is not fixed. The test passed in the first run there, and in two CI runs.
+  A rebalancing of 14 shards had begun 0.2 s before the test killed its server. That was a race in the test's setup: the coordinator saw some servers' new memory limits before the others'. The test now sets them while no coordinator runs. The test passed in the first run there, and in two CI runs.
   `make demo`, the wheel, the Debian package and the git URL ran there at `d71ab929`.
 
 Three checks are weaker than in 0.4.0: the simulation's pause on small disks, `share_controller_test` and the rate meter's tolerance, as the review above says.

@@ -29,8 +29,11 @@ class LimitedCluster:
         self.directory = directory
         self.address = f"{allocate_loopback_host()}:7001"
         self.servers = {}
-        self.start_role("coordinator", "--listen", self.address, "--data-directory",
-                        directory / "coordinator")
+        self.start_coordinator()
+
+    def start_coordinator(self):
+        self.coordinator = self.start_role("coordinator", "--listen", self.address,
+                                           "--data-directory", self.directory / "coordinator")
 
     def start_role(self, command, *arguments, limits=(), environment=None):
         return self.start_process(
@@ -104,11 +107,15 @@ def test_replicas_of_a_lost_server_do_not_move_where_they_cannot_fit(cluster):
     cluster.wait_for_units(60)
     cluster.set_worker_speed(0)
     status = cluster.wait_for_status(lambda status: status["units_per_second"] == 0, "no commits")
+    # A coordinator that saw only some of the limits would move replicas to the other servers.
+    cluster.coordinator.kill()
     for server in cluster.servers.values():
         limit = int(1.12 * read_data_bytes(server.pid))
         resource.prlimit(server.pid, resource.RLIMIT_DATA, (limit, resource.RLIM_INFINITY))
-    cluster.wait_for_status(lambda status: all(server.get("free_memory_bytes", 0) < 150 * MEBIBYTE
-                                               for server in status["servers"]), "the new limits")
+    cluster.start_coordinator()
+    cluster.wait_for_status(
+        lambda status: [0 < server.get("free_memory_bytes", 0) < 150 * MEBIBYTE
+                        for server in status["servers"]] == [True] * 5, "the new limits")
 
     cluster.servers.pop("a").kill()
     cluster.wait_for_status(lambda status: "MiB of memory, which the other servers lack"
