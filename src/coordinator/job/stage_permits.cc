@@ -19,7 +19,9 @@ void add_sizes(const std::vector<pb::StageSize>& sizes, std::vector<pb::StageSiz
 
 void StagePermits::set_budgets(std::vector<std::optional<ReportedBudget>> budgets) {
   budgets_ = std::move(budgets);
-  min_budget_bytes_ = UINT64_MAX;
+  // Updates that are computed while all servers restart must not arrive together.
+  if (std::ranges::any_of(budgets_, &std::optional<ReportedBudget>::has_value))
+    min_budget_bytes_ = UINT64_MAX;
   for (const std::optional<ReportedBudget>& report : budgets_) {
     if (!report) continue;
     const pb::StageBudget& budget = report->budget;
@@ -109,7 +111,11 @@ bool StagePermits::has_space(const Sizes& sizes, const Sizes& reserved_sizes) {
     const std::optional<ReportedBudget>& report = budgets_[id];
     const pb::StageSize& size = sizes[id];
     const pb::StageSize& reserved = reserved_sizes[id];
-    if (!report || size.payload_bytes() == 0) continue;
+    if (size.payload_bytes() == 0) continue;
+    if (!report) {
+      if (reserved.payload_bytes() > 0) return false;
+      continue;
+    }
     const pb::StageBudget& budget = report->budget;
     if (budget.has_waiting_stage()) return false;
     if (reserved.payload_bytes() == 0) {

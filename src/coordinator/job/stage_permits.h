@@ -30,7 +30,7 @@ struct ReportedBudget {
 // each holding space that the other waits for. Performs no I/O. See journal/admission.md.
 class StagePermits {
  public:
-  // By server ID; nullopt if a server's budget is unknown, which limits nothing.
+  // By server ID; nullopt if a server's budget is unknown. It then gets one permit at a time.
   void set_budgets(std::vector<std::optional<ReportedBudget>> budgets);
 
   // Returns WorkerUpdate.max_unannounced_stage_bytes if attempt_count attempts may push at once.

@@ -58,6 +58,17 @@ TEST_F(StagePermitsTest, UnannouncedPushesShareHalfOfTheSmallestBudget) {
   EXPECT_EQ(permits_.get_max_unannounced_bytes(4), 0);
 }
 
+TEST_F(StagePermitsTest, RestartedServersReceiveOneLargePushUntilTheyReportBudgets) {
+  permits_.set_budgets({make_budget(800, 800), make_budget(800, 800)});
+  permits_.set_budgets({std::nullopt, std::nullopt});
+  EXPECT_EQ(permits_.get_max_unannounced_bytes(4), 100);
+  add_request(1, {200, 200});
+  add_request(2, {200, 200});
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(1));
+  permits_.set_budgets({make_budget(8000, 8000), make_budget(8000, 8000)});
+  EXPECT_THAT(permits_.take_permits(), ElementsAre(2));
+}
+
 TEST_F(StagePermitsTest, NoAttemptOvertakesAnOlderOne) {
   permits_.set_budgets({make_budget(1000, 400), make_budget(1000, 4000)});
   add_request(4, {1, 1});
