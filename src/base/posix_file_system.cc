@@ -1,3 +1,5 @@
+#include "base/posix_file_system.h"
+
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -5,10 +7,10 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <thread>
 
 #include "base/background_threads.h"
 #include "base/file_progress.h"
-#include "base/file_system.h"
 
 namespace spotps::base {
 namespace {
@@ -111,10 +113,11 @@ void remove_files_in_parallel(const std::string& directory) {
 
 class PosixFileSystem final : public FileSystem {
  public:
+  explicit PosixFileSystem(std::chrono::milliseconds descriptor_timeout)
+      : descriptor_timeout_(descriptor_timeout) {}
+
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override {
-    const int descriptor =
-        count_file_call(::open(path.c_str(), get_open_flags(mode) | O_CLOEXEC, 0666));
-    if (descriptor < 0) return make_errno_error("open", path);
+    ASSIGN_OR_RETURN(const int descriptor, open_descriptor(path, get_open_flags(mode)));
     return std::make_unique<PosixFile>(descriptor, path);
   }
 
@@ -136,13 +139,14 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Result<std::vector<std::string>> list_directory(const std::string& path) override {
-    std::error_code error;
     std::vector<std::string> names;
-    for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
-         entry.increment(error)) {
-      names.push_back(entry->path().filename());
-    }
-    RETURN_IF_ERROR(convert_error(error, "list", path));
+    RETURN_IF_ERROR(call_with_descriptor("list", path, [&](std::error_code& error) {
+      names.clear();
+      for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+           entry.increment(error)) {
+        names.push_back(entry->path().filename());
+      }
+    }));
     std::sort(names.begin(), names.end());
     return names;
   }
@@ -154,15 +158,13 @@ class PosixFileSystem final : public FileSystem {
 
   Status remove_path(const std::string& path) override {
     remove_files_in_parallel(path);
-    std::error_code error;
-    count_file_call(std::filesystem::remove_all(path, error));
-    return convert_error(error, "remove", path);
+    return call_with_descriptor("remove", path, [&](std::error_code& error) {
+      count_file_call(std::filesystem::remove_all(path, error));
+    });
   }
 
   Status sync_directory(const std::string& path) override {
-    const int descriptor =
-        count_file_call(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (descriptor < 0) return make_errno_error("open", path);
+    ASSIGN_OR_RETURN(const int descriptor, open_descriptor(path, O_RDONLY | O_DIRECTORY));
     Status status =
         count_file_call(::fsync(descriptor)) == 0 ? Status() : make_errno_error("fsync", path);
     ::close(descriptor);
@@ -183,13 +185,44 @@ class PosixFileSystem final : public FileSystem {
     }
     return space;
   }
+
+ private:
+  // Repeats call while it fails for lack of a file descriptor, up to descriptor_timeout_.
+  template <typename Call>
+  Status call_with_descriptor(std::string_view action, const std::string& path, Call call) const {
+    constexpr std::chrono::milliseconds kRetryInterval(10);
+    for (std::chrono::milliseconds wait_time{};; wait_time += kRetryInterval) {
+      std::error_code error;
+      call(error);
+      const bool lacks_descriptor = error == std::errc::too_many_files_open ||
+                                    error == std::errc::too_many_files_open_in_system;
+      if (!lacks_descriptor || wait_time >= descriptor_timeout_)
+        return convert_error(error, action, path);
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+
+  Result<int> open_descriptor(const std::string& path, int flags) const {
+    int descriptor = -1;
+    RETURN_IF_ERROR(call_with_descriptor("open", path, [&](std::error_code& error) {
+      descriptor = count_file_call(::open(path.c_str(), flags | O_CLOEXEC, 0666));
+      if (descriptor < 0) error.assign(errno, std::generic_category());
+    }));
+    return descriptor;
+  }
+
+  const std::chrono::milliseconds descriptor_timeout_;
 };
 
 }  // namespace
 
 FileSystem& get_posix_file_system() {
-  static PosixFileSystem file_system;
+  static PosixFileSystem file_system(/*descriptor_timeout=*/{});
   return file_system;
+}
+
+std::unique_ptr<FileSystem> make_posix_file_system(std::chrono::milliseconds descriptor_timeout) {
+  return std::make_unique<PosixFileSystem>(descriptor_timeout);
 }
 
 }  // namespace spotps::base

@@ -12,6 +12,7 @@
 #include "base/directory_lock.h"
 #include "base/free_memory.h"
 #include "base/hash.h"
+#include "base/posix_file_system.h"
 #include "cli/checkpoint_option.h"
 #include "cli/command.h"
 #include "cli/connection_options.h"
@@ -108,9 +109,11 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
 
 Status run_server(const ServerArguments& arguments) {
   limit_heap_arenas();
-  base::FileSystem& file_system = base::get_posix_file_system();
+  // Until then, a write that waits counts as a slow disk.
+  constexpr std::chrono::seconds kDescriptorTimeout(30);
+  const auto file_system = base::make_posix_file_system(kDescriptorTimeout);
   const std::string& data_directory = arguments.server.data_directory;
-  RETURN_IF_ERROR(file_system.create_directories(data_directory));
+  RETURN_IF_ERROR(file_system->create_directories(data_directory));
   // The previous process may still be exiting.
   ASSIGN_OR_RETURN(const base::DirectoryLock lock,
                    base::DirectoryLock::acquire(data_directory, rpc::kReassignmentDeadline));
@@ -138,7 +141,7 @@ Status run_server(const ServerArguments& arguments) {
   }
 
   Status exit_status;
-  server::ServerNode node(options, executor, *transport, file_system, [&](Status status) {
+  server::ServerNode node(options, executor, *transport, *file_system, [&](Status status) {
     exit_status = std::move(status);
     loop.stop();
   });

@@ -30,7 +30,8 @@ HostedJob::HostedJob(NodeContext& context, net::Transport& transport, RetainedLo
       stages_(context_, transport, replicas_, retained_pulls_, storage_.get_admission(),
               storage_.get_wal()),
       shard_copies_(context_, transport, replicas_),
-      exports_(context_, transport, replicas_) {
+      exports_(context_, transport, replicas_,
+               [this] { return storage_.free_space_for_export(); }) {
   replicas_.get_memory().set_measurement_handler([this] {
     replicas_.get_memory().renew_reply_budget(storage_.get_admission().get_reserved_growth_bytes());
     // Only the first reply may exceed the new budget, so the oldest waiting pull must get it.

@@ -29,6 +29,9 @@ class HostedJob {
     return !storage_.has_foreign_files() && replicas_.are_all_synced();
   }
 
+  // Frees the waiting stages of earlier shard maps, whose workers are about to send new ones.
+  void handle_map_change() { stages_.run_maintenance(); }
+
   // Handles any message that is not from the coordinator. Requires that the shard map is at least
   // as new as a stage request's.
   void handle_request(Request request);

@@ -1,5 +1,8 @@
 #include "server/node_context.h"
 
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -51,6 +54,30 @@ void NodeContext::run_in_background(BlockingWork work, base::Task completion) {
         if (!status->ok()) stop_with_error(*status);
         completion();
         notify_if_idle();
+      });
+}
+
+void NodeContext::run_with_retries(BlockingWork work, base::Task completion) {
+  start_attempt(std::make_shared<BlockingWork>(std::move(work)), std::move(completion),
+                rpc::kHeartbeatInterval);
+}
+
+void NodeContext::start_attempt(const std::shared_ptr<BlockingWork>& work, base::Task completion,
+                                base::Duration retry_delay) {
+  const auto status = std::make_shared<Status>();
+  run_in_background(
+      [work, status] {
+        *status = (*work)();
+        return status->code() == ErrorCode::kIoError ? Status() : *status;
+      },
+      [this, work, status, retry_delay, completion = std::move(completion)]() mutable {
+        if (status->ok()) return completion();
+        spdlog::warn("{}; retrying", status->message());
+        post_after(retry_delay,
+                   [this, work, retry_delay, completion = std::move(completion)]() mutable {
+                     start_attempt(work, std::move(completion),
+                                   std::min<base::Duration>(2 * retry_delay, rpc::kReplyTimeout));
+                   });
       });
 }
 

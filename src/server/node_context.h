@@ -37,6 +37,9 @@ class NodeContext {
   void post_after(base::Duration delay, base::Task task);
   // An error from work stops the node.
   void run_in_background(BlockingWork work, base::Task completion);
+  // The same for work that writes none of the job's data. After kIoError it is repeated until it
+  // succeeds, so it must be idempotent. A missing file still stops the node.
+  void run_with_retries(BlockingWork work, base::Task completion);
 
   // A compute task may outlive this context, so it shares ownership of all that it uses.
   const ComputePool& get_compute_pool() const { return options_.compute_pool; }
@@ -53,6 +56,8 @@ class NodeContext {
  private:
   base::Task skip_if_stopped(base::Task task);
   void notify_if_idle();
+  void start_attempt(const std::shared_ptr<BlockingWork>& work, base::Task completion,
+                     base::Duration retry_delay);
 
   ServerOptions options_;
   base::Executor& executor_;

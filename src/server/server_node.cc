@@ -165,7 +165,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
   void record_confirmed_name() {
     if (!must_record_name_ || !job_ || !job_->is_name_confirmed()) return;
     must_record_name_ = false;
-    context_.run_in_background(
+    context_.run_with_retries(
         [this] {
           return record_server_name(context_.get_file_system(), get_options().data_directory,
                                     get_options().name);
@@ -205,6 +205,14 @@ class ServerNode::Implementation final : public net::TransportHandler,
         (request.message.job_id() == job_->get_job_id() &&
          (map.shards().empty() || request.message.stage_request().map_version() > map.version()));
     if (must_wait) {
+      // A worker sends its stage again for each shard map, and no longer awaits the earlier one.
+      const pb::StageRequest& stage = request.message.stage_request();
+      std::erase_if(deferred_requests_, [&](const Request& deferred) {
+        const pb::StageRequest& earlier = deferred.message.stage_request();
+        return deferred.message.job_id() == job_id && deferred.message.has_stage_request() &&
+               earlier.attempt_id() == stage.attempt_id() &&
+               earlier.map_version() < stage.map_version();
+      });
       deferred_requests_.push_back(std::move(request));
     } else {
       job_->handle_request(std::move(request));
@@ -253,6 +261,7 @@ class ServerNode::Implementation final : public net::TransportHandler,
     // A new coordinator places no replica here before it knows the free resources.
     if (std::exchange(is_report_due_, false)) send_report();
     if (!had_job || get_state().get_shard_map().version() != previous_map_version) {
+      job_->handle_map_change();
       for (Request& request : std::exchange(deferred_requests_, {}))
         route_request(std::move(request));
     }

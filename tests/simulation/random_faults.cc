@@ -217,7 +217,7 @@ void RandomFaults::rename_servers() {
   simulator_.trace("all servers get wrong names");
   for (Host& server : cluster_.servers) {
     crash_and_restart(server, simulator_.draw_boolean(0.5));
-    server.has_wrong_name = true;
+    server.has_wrong_name = server.lacks_recorded_name = true;
   }
   schedule_undo([this] {
     cluster_.restore_server_names();

@@ -154,7 +154,8 @@ bool SimulatedCluster::check_completion() {
     if (unknown_count == 0 && !server.has_lost_disk) {
       simulator.report_violation(server.name + " has deleted the files of an unknown job");
     }
-    return names.size() > unknown_count + std::ranges::count(names, server::kEndedJobsName);
+    return names.size() > unknown_count + std::ranges::count(names, server::kEndedJobsName) +
+                              std::ranges::count(names, "server-name");
   };
   const auto are_files_deleted = [&] { return std::ranges::none_of(servers, has_files); };
   if (submitter.finish_job() && !simulator.run_until(are_files_deleted, kLivenessTimeout)) {
@@ -313,6 +314,7 @@ void SimulatedCluster::start_coordinator(Host& host, net::MeteredTransport& tran
 void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   server::ServerOptions options = shape.server_options;
   options.name = host.has_wrong_name ? fmt::format("wrong{}", processes_.size()) : host.name;
+  options.must_record_name = host.lacks_recorded_name;
   options.address = host.address;
   options.machine = host.name;
   options.zone = host.zone;

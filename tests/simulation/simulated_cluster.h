@@ -41,7 +41,8 @@ struct Host {
   net::PeerRole role = net::PeerRole::kWorker;
   // Both may change while it is not running.
   std::string address = name;
-  bool has_wrong_name = false;  // Each of its processes then has a new name.
+  bool has_wrong_name = false;       // Each of its processes then has a new name.
+  bool lacks_recorded_name = false;  // Its disk may have been used under another name.
   bool is_loader = false;
   std::string zone;
   bool has_revocation_notice = false;

@@ -1,5 +1,7 @@
 #include "server/replication/checkpoint_manager.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -97,14 +99,21 @@ void CheckpointManager::load_checkpoint(const std::shared_ptr<Replica>& replica)
   busy_shards_.insert(shard);
   unloaded_shards_.erase(shard);
   const auto rows = replicas_.make_empty_rows();
-  const auto loaded = std::make_shared<LoadedCheckpoint>();
+  const auto result = std::make_shared<Result<LoadedCheckpoint>>(LoadedCheckpoint());
   context_.run_in_background(
-      [this, shard, rows, loaded]() -> Status {
-        ASSIGN_OR_RETURN(*loaded, directory_.load_checkpoint(shard, *rows));
-        rows->restart_change_tracking();
-        return {};
+      [this, shard, rows, result] {
+        *result = directory_.load_checkpoint(shard, *rows);
+        if (result->ok()) rows->restart_change_tracking();
+        return result->status().code() == ErrorCode::kDataLoss ? Status() : result->status();
       },
-      [this, shard, replica, rows, loaded] {
+      [this, shard, replica, rows, result] {
+        const Result<LoadedCheckpoint>& loaded = *result;
+        if (!loaded.ok()) {
+          spdlog::warn("{}; shard {} must be copied from another server", loaded.status().message(),
+                       shard);
+          replica->record_damaged_checkpoint();
+          return finish_operation(shard);
+        }
         if (!verify_position_(loaded->position)) return;
         const uint64_t delta_cost = get_fixed_delta_cost(rows->get_packed_bytes());
         replica->record_checkpoint(loaded->position.index);
@@ -234,12 +243,12 @@ void CheckpointManager::finish_write(Write& write) {
 void CheckpointManager::remove_checkpoint(protocol::ShardId shard) {
   busy_shards_.insert(shard);
   chains_.erase(shard);
-  context_.run_in_background([this, shard] { return directory_.remove_checkpoint(shard); },
-                             [this, shard] {
-                               stored_shards_.erase(shard);
-                               disk_budget_.remove_checkpoint_files(shard);
-                               finish_operation(shard);
-                             });
+  context_.run_with_retries([this, shard] { return directory_.remove_checkpoint(shard); },
+                            [this, shard] {
+                              stored_shards_.erase(shard);
+                              disk_budget_.remove_checkpoint_files(shard);
+                              finish_operation(shard);
+                            });
 }
 
 void CheckpointManager::finish_operation(protocol::ShardId shard) {

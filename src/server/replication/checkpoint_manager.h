@@ -35,6 +35,8 @@ class CheckpointManager {
   const std::set<protocol::ShardId>& get_stored_shards() const { return stored_shards_; }
   // True until the checkpoint that the shard had at the start is being loaded.
   bool is_unloaded(protocol::ShardId shard) const { return unloaded_shards_.contains(shard); }
+  // True if no replica has loaded or written the files of the stored shard.
+  bool is_unused(protocol::ShardId shard) const { return disk_budget_.get_file_bytes(shard) == 0; }
 
   bool is_busy(protocol::ShardId shard) const { return busy_shards_.contains(shard); }
   bool is_idle() const { return busy_shards_.empty(); }

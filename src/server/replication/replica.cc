@@ -28,6 +28,11 @@ void Replica::start_recovery() {
   min_checkpoint_index_ = 0;
 }
 
+void Replica::record_damaged_checkpoint() {
+  had_damaged_checkpoint_ = true;
+  min_checkpoint_index_ = log_.get_last_index();
+}
+
 bool Replica::is_stalled() const {
   return !is_recovering_ && (lacks_slice_ || applied_.index < log_.get_base_index());
 }

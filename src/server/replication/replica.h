@@ -51,6 +51,9 @@ class Replica {
   // Its checkpoint is loaded, or it has none. It applies the WAL as that is read.
   void start_replay() { is_loading_ = false; }
   void finish_recovery() { is_recovering_ = false; }
+  // Its checkpoint cannot be loaded. The files stay until it has the rows of another server.
+  void record_damaged_checkpoint();
+  bool had_damaged_checkpoint() const { return had_damaged_checkpoint_; }
 
   // True if it cannot apply the next batch, for lack of a slice or of the batch itself.
   bool is_stalled() const;
@@ -99,6 +102,7 @@ class Replica {
   bool has_slice_source_ = false;
   bool is_recovering_ = false;
   bool is_loading_ = false;
+  bool had_damaged_checkpoint_ = false;  // At the start.
   bool lacks_slice_ = false;
   uint64_t incoming_bytes_ = 0;
   // For each segment, the checkpoint index that includes all its applied slices.

@@ -139,12 +139,20 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
                                         slices.status().message()));
     return;
   }
+  const auto is_foreign = [this](const protocol::Slice& slice) {
+    return !is_recovering(slice.shard) ||
+           replicas_.find_replica(slice.shard)->had_damaged_checkpoint();
+  };
   for (const protocol::Slice& slice : *slices) {
-    if (is_recovering(slice.shard)) continue;
+    if (!is_foreign(slice)) continue;
     foreign_wal_shards_.insert(slice.shard);
     foreign_segments_.insert(segment);
     has_found_foreign_files_ = true;
   }
+  // A replica without a loaded checkpoint copies its rows. Until then these slices would fill the
+  // memory, and afterwards retain their segments until its first checkpoint, which needs the space.
+  if (replicas_.get_log().is_decided(entry.attempt_id)) std::erase_if(*slices, is_foreign);
+  if (slices->empty()) return;
   replicas_.add_stage(entry.attempt_id, {std::make_shared<Stage>(*std::move(slices)), segment});
 }
 
@@ -182,6 +190,40 @@ bool StorageManager::has_verified_replicas(protocol::ShardId shard) const {
          std::ranges::all_of(map.shards(shard).replicas(), [&](const auto& replica) {
            return replica.join_index() > initial_log_index_;
          });
+}
+
+// Otherwise this server's next replicas could wait for the space, and the space for their sync.
+bool StorageManager::must_free_unused_files(protocol::ShardId shard) const {
+  const protocol::JobState& state = replicas_.get_log().get_state();
+  const pb::ShardMap& map = state.get_shard_map();
+  if (!needs_space() || std::cmp_greater_equal(shard, map.shards_size())) return false;
+  // Without a recorded name, this may be the very disk of the synced replica.
+  if (context_.get_options().must_record_name &&
+      state.get_committed_unit_count() == initial_unit_count_) {
+    return false;
+  }
+  return std::ranges::any_of(map.shards(shard).replicas(), [&](const auto& replica) {
+    return replica.synced() && replica.server_id() != replicas_.get_server_id();
+  });
+}
+
+bool StorageManager::free_space_for_export() {
+  if (!export_progress_time_) {
+    // An export widens 16-bit rows.
+    const uint64_t max_model_bytes = 2 * replicas_.measure_replica_size().replica_disk_bytes() *
+                                     replicas_.get_log().get_state().get_spec().shard_count();
+    if (free_disk_bytes_.value_or(UINT64_MAX) >= max_model_bytes) return true;
+    export_progress_time_ = context_.now();
+  }
+  if (checkpoints_.get_write_count() > 0) {
+    export_progress_time_ =
+        std::max(*export_progress_time_, context_.now() - checkpoints_.get_stall_duration());
+  }
+  if (context_.now() - *export_progress_time_ >= rpc::kReassignmentDeadline / 2) return true;
+  release_wal_segments();
+  return checkpoints_.is_idle() && !wal_.is_recycling() &&
+         std::ranges::none_of(replicas_.get_replicas(),
+                              [&](const auto& entry) { return is_checkpoint_due(*entry.second); });
 }
 
 bool StorageManager::has_foreign_files() const {
@@ -264,7 +306,7 @@ void StorageManager::measure_capacity() {
   measurement_start_time_ = context_.now();
   disk_budget_.start_measurement();
   const auto space = std::make_shared<base::DiskSpace>();
-  context_.run_in_background(
+  context_.run_with_retries(
       [this, space]() -> Status {
         ASSIGN_OR_RETURN(*space, context_.get_file_system().measure_disk_space(job_directory_));
         return {};
@@ -335,8 +377,9 @@ void StorageManager::release_wal_segments() {
   const uint64_t committed_bytes = wal_.count_closed_bytes(segments);
   // Undecided slices are carried across checkpoints by keeping their segments.
   staged.collect_segments(segments);
-  std::erase_if(foreign_wal_shards_,
-                [&](protocol::ShardId shard) { return has_verified_replicas(shard); });
+  std::erase_if(foreign_wal_shards_, [&](protocol::ShardId shard) {
+    return has_verified_replicas(shard) || must_free_unused_files(shard);
+  });
   if (foreign_wal_shards_.empty()) foreign_segments_.clear();
   segments.insert(foreign_segments_.begin(), foreign_segments_.end());
   const uint64_t retained_bytes = wal_.count_closed_bytes(segments);
@@ -380,9 +423,13 @@ void StorageManager::start_operations() {
   if (!checkpoints_.is_open() || context_.is_stopped()) return;
   advance_recovery();
   for (const protocol::ShardId shard : checkpoints_.get_stored_shards()) {
-    if (replicas_.find_replica(shard) || checkpoints_.is_busy(shard)) continue;
-    if (checkpoints_.can_start_operation() && has_verified_replicas(shard))
+    if (checkpoints_.is_busy(shard) || !checkpoints_.can_start_operation()) continue;
+    const bool is_held = replicas_.find_replica(shard) != nullptr;
+    if ((!is_held && has_verified_replicas(shard)) ||
+        (must_free_unused_files(shard) && !is_recovering(shard) &&
+         (!is_held || checkpoints_.is_unused(shard)))) {
       checkpoints_.remove_checkpoint(shard);
+    }
   }
   start_due_checkpoints();
 }
@@ -400,8 +447,9 @@ void StorageManager::start_due_checkpoints() {
         checkpoints_.get_write_count() >= limits_.max_checkpoint_count) {
       return;
     }
-    if (!checkpoints_.try_start_checkpoint(replica, max_garbage_fraction,
-                                           /*keeps_spare=*/!limits_.is_limited_by_capacity)) {
+    if (!checkpoints_.try_start_checkpoint(
+            replica, max_garbage_fraction,
+            /*keeps_spare=*/!limits_.is_limited_by_capacity && !export_progress_time_)) {
       continue;
     }
     wal_due_shards_.erase(replica->get_shard());
@@ -413,8 +461,8 @@ bool StorageManager::is_checkpoint_due(const Replica& replica) const {
   const uint64_t batch_count = replica.get_applied_index() - replica.get_checkpoint_index();
   const bool frees_space = needs_space() && disk_budget_.get_delta_bytes(replica.get_shard()) > 0;
   if (batch_count == 0 && !frees_space) return false;
-  if (replica.is_recovering()) return replay_due_shards_.contains(replica.get_shard());
   if (replica.get_applied_index() < replica.get_min_checkpoint_index()) return false;
+  if (replica.is_recovering()) return replay_due_shards_.contains(replica.get_shard());
   if (replica.is_awaiting_sync() && !replica.has_durable_join()) return true;
   if (frees_space) return true;
   const pb::JobPhase phase = replicas_.get_log().get_state().get_phase();
@@ -423,13 +471,14 @@ bool StorageManager::is_checkpoint_due(const Replica& replica) const {
       replica.get_applied_index() >= log_due_index_) {
     return true;
   }
-  // After the seal nothing grows, and the export needs the disk.
-  if (phase != pb::PHASE_RUNNING) return false;
-  if (is_stage_waiting_for_disk()) {
+  const bool is_running = phase == pb::PHASE_RUNNING;
+  if (export_progress_time_ || (is_running && is_stage_waiting_for_disk())) {
     SegmentSet segments;
     replica.collect_applied_segments(segments);
     if (!segments.empty()) return true;
   }
+  // After the seal nothing grows, and the export needs the disk.
+  if (!is_running) return false;
   const ServerOptions& options = context_.get_options();
   return batch_count >= options.checkpoint_batch_count ||
          checkpoints_.get_age(replica.get_shard()) >= options.checkpoint_interval ||

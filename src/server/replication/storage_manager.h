@@ -41,6 +41,11 @@ class StorageManager {
     return is_overloaded_ || !admission_.get_awaited_resource().empty();
   }
 
+  // Call it repeatedly before a sealed job's export to a file system, which may be this server's.
+  // If the model may not fit there, checkpoints replace the WAL. Returns false until they have, or
+  // have ceased to progress.
+  bool free_space_for_export();
+
   // True while it may have files of a shard that this server does not hold.
   bool has_foreign_files() const;
 
@@ -63,11 +68,17 @@ class StorageManager {
   // this one joined the job. The map alone does not show that: this process may have the disk of a
   // stopped server that the map still lists as synced.
   bool has_verified_replicas(protocol::ShardId shard) const;
+  // True if the disk is short of space, and another server has a synced replica of the shard. A
+  // shard leaves a server only once all its new replicas are synced, so no recovery reads the
+  // files that no replica here uses.
+  bool must_free_unused_files(protocol::ShardId shard) const;
   bool is_disk_exhausted() const { return is_recovered() && disk_budget_.is_exhausted(); }
   bool is_memory_exhausted() const;
   bool has_lasting_memory_shortage() const;
   bool is_stage_waiting_for_disk() const;
-  bool needs_space() const { return is_stage_waiting_for_disk() || disk_budget_.is_exhausted(); }
+  bool needs_space() const {
+    return is_stage_waiting_for_disk() || disk_budget_.is_exhausted() || export_progress_time_;
+  }
   void report_full_disk(pb::ServerReport& report) const;
   void measure_capacity();
   void update_wal_limits(uint64_t undecided_wal_bytes);
@@ -98,7 +109,8 @@ class StorageManager {
   std::set<protocol::ShardId> replay_due_shards_;
   bool is_saving_replay_ = false;
   bool is_replay_waiting_ = false;  // For those checkpoints.
-  // The shards that have slices in the recovered WAL and had no replica here, and those segments.
+  // The shards that have slices in the recovered WAL and had no replica here, or a damaged
+  // checkpoint, and those segments.
   std::set<protocol::ShardId> foreign_wal_shards_;
   SegmentSet foreign_segments_;
   bool has_found_foreign_files_ = false;  // Those, or checkpoints of such shards.
@@ -114,6 +126,8 @@ class StorageManager {
   uint64_t row_bytes_ = 0;
   WalLimits limits_ = compute_wal_limits(context_.get_options(), {});
   std::optional<base::TimePoint> measurement_start_time_;  // Set while one is running.
+  // Set once an export needs the WAL's space: the last time at which a checkpoint was progressing.
+  std::optional<base::TimePoint> export_progress_time_;
   bool has_logged_low_capacity_ = false;
   bool is_overloaded_ = false;
   // The commit log's size requires checkpoints at or after this index, which was the last one when

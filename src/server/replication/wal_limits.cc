@@ -11,6 +11,15 @@ constexpr uint64_t kMinSegmentBytes = uint64_t{1} << 20;
 // Both scale ServerOptions::checkpoint_wal_bytes. See journal/incremental-checkpoints.md.
 constexpr uint64_t kMinReplayDivisor = 4;
 constexpr uint64_t kMaxReplayMultiple = 16;
+// A restart of etcd copies its directory, which has up to 2 GiB, and then fills a new one.
+constexpr uint64_t kMaxHeadroomBytes = uint64_t{4} << 30;
+
+// Returns how much of available_bytes stays free for a coordinator on the same disk: half of what
+// the WAL does not need to keep the checkpoints' writes below its own.
+uint64_t compute_headroom_bytes(uint64_t available_bytes, uint64_t row_bytes) {
+  return std::min(kMaxHeadroomBytes,
+                  base::subtract_saturating(available_bytes, row_bytes + row_bytes / 8) / 2);
+}
 
 // Returns the size of the WAL from which checkpoints of cost_bytes are worthwhile. They add at most
 // an eighth to the WAL's writes while its replay is short, then a quarter, unless the replay
@@ -30,10 +39,12 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
                            1, options.max_checkpoint_count));
   const uint64_t unfinished_checkpoint_bytes =
       std::min(sizes.row_bytes, checkpoint_count * sizes.max_shard_bytes);
-  // For the WAL and the garbage.
-  const uint64_t room_bytes = base::subtract_saturating(
+  const uint64_t available_bytes = base::subtract_saturating(
       sizes.capacity_bytes,
       sizes.row_bytes + unfinished_checkpoint_bytes + sizes.other_server_bytes);
+  // For the WAL and the garbage.
+  const uint64_t room_bytes =
+      available_bytes - compute_headroom_bytes(available_bytes, sizes.row_bytes);
   const uint64_t wal_bytes = base::subtract_saturating(room_bytes, sizes.garbage_bytes);
   const uint64_t decided_bytes = base::subtract_saturating(wal_bytes, sizes.undecided_wal_bytes);
   const uint64_t segment_bytes =
@@ -63,7 +74,7 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
       .max_recycled_bytes = max_applied_bytes - slack_bytes,
       .max_committed_bytes = std::min(preferred_bytes + options.staged_bytes_budget, usable_bytes),
       .segment_bytes = segment_bytes,
-      .max_undecided_bytes = wal_bytes / 2,
+      .max_undecided_bytes = base::subtract_saturating(available_bytes, sizes.garbage_bytes) / 2,
       .max_row_bytes = base::subtract_saturating(sizes.capacity_bytes,
                                                  unfinished_checkpoint_bytes + min_wal_bytes),
       .max_checkpoint_count = checkpoint_count,

@@ -21,6 +21,13 @@ constexpr uint64_t kMaxSnapshotUploadCount = 4;
 // Uploads share a disk or a link, so the progress of any one counts for all.
 constexpr base::Duration kUploadStallTimeout = 2 * rpc::kReassignmentDeadline;
 
+// An upload has two files or connections. Uploads take at most a quarter of the descriptors that
+// inbound connections leave; the rest is for the WAL, checkpoints and outbound connections.
+uint64_t get_max_upload_count(const ServerOptions& options) {
+  const net::ConnectionLimits limits = net::compute_connection_limits(options.descriptor_limit);
+  return std::max(1U, (limits.descriptor_count - limits.inbound_count) / 4 / 2);
+}
+
 // What the background tasks of an upload use, one at a time. It may outlive the service.
 struct UploadWriter {
   std::stop_source stop_source;
@@ -118,11 +125,13 @@ struct ExportService::Upload {
   std::string encoded_parts;
 };
 
-ExportService::ExportService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas)
+ExportService::ExportService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas,
+                             std::function<bool()> free_disk_space)
     : context_(context),
       transport_(transport),
       replicas_(replicas),
-      snapshot_scans_(replicas.get_snapshot_scans()) {}
+      snapshot_scans_(replicas.get_snapshot_scans()),
+      free_disk_space_(std::move(free_disk_space)) {}
 
 ExportService::~ExportService() = default;
 
@@ -205,14 +214,21 @@ Status ExportService::queue_upload(const pb::UploadRequest& request, Upload& upl
       table::make_part_suffix(state.get_spec().job_id(), writer_name, context_.generate_random()),
       /*keeps_all_rows=*/request.shard().is_of_snapshot());
   upload.is_queued = true;
+  has_local_export_ |=
+      !request.shard().is_of_snapshot() && request.directory_url().starts_with('/');
   schedule_uploads();
   return {};
 }
 
 void ExportService::schedule_uploads() {
   const auto is_queued = [](const auto& entry) { return entry.second->is_queued; };
-  if (std::ranges::none_of(uploads_, is_queued) || std::exchange(is_measuring_memory_, true))
-    return;
+  if (std::ranges::none_of(uploads_, is_queued) || is_measuring_memory_) return;
+  if (has_local_export_ && !has_disk_space_) {
+    progress_time_ = context_.now();
+    has_disk_space_ = free_disk_space_();
+    if (!has_disk_space_) return;
+  }
+  is_measuring_memory_ = true;
   // MemoryBudget also counts the pool's unused extents as free, but only rows can use those.
   const auto free_bytes = std::make_shared<uint64_t>();
   context_.run_in_background(
@@ -235,7 +251,8 @@ void ExportService::run_queued_uploads(uint64_t free_bytes) {
   if (replicas_.get_log().get_state().get_sealed_index() == 0) {
     max_running_count = std::min(max_running_count / 4, kMaxSnapshotUploadCount);
   }
-  max_running_count = std::max<uint64_t>(max_running_count, 1);
+  max_running_count =
+      std::clamp<uint64_t>(max_running_count, 1, get_max_upload_count(context_.get_options()));
   uint64_t running_count = std::ranges::count_if(uploads_, [](const auto& entry) {
     return !entry.second->is_queued && !entry.second->reply.has_ended();
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -14,7 +15,9 @@ namespace spotps::server {
 // quality gate.
 class ExportService {
  public:
-  ExportService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas);
+  // A sealed job's uploads to a file system wait until free_disk_space returns true.
+  ExportService(NodeContext& context, net::Transport& transport, ReplicaSet& replicas,
+                std::function<bool()> free_disk_space);
   ~ExportService();
 
   Status handle_upload_request(const Request& request);
@@ -46,8 +49,11 @@ class ExportService {
   net::Transport& transport_;
   const ReplicaSet& replicas_;
   SnapshotScans& snapshot_scans_;
+  const std::function<bool()> free_disk_space_;
   std::map<uint64_t, std::unique_ptr<Upload>> uploads_;
   std::shared_ptr<const table::ShardWriter::TableSpecs> tables_;  // Uploads may outlive the log.
+  bool has_local_export_ = false;
+  bool has_disk_space_ = false;  // free_disk_space_ has returned true.
   bool is_measuring_memory_ = false;
   // The last time at which an upload wrote a chunk, or none was unfinished.
   base::TimePoint progress_time_ = context_.now();

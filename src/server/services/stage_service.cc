@@ -121,6 +121,9 @@ void StageService::start_validation(StageKey key, base::Buffer payload, OmittedK
             valid->cost.growth_bytes = 0;
           waiting_stages_.emplace(key, *std::move(valid));
           admit_stages();
+          // While it waits, the copy's memory must be free for its stage under the next shard map.
+          if (waiting_stages_.contains(key) && pending_stages_.at(key).omits_keys)
+            pending_stages_.at(key).payload = {};
         });
       });
 }

@@ -43,7 +43,7 @@ class StageService {
   using StageKey = std::pair<protocol::AttemptId, uint64_t>;  // With the map version.
 
   struct PendingStage {
-    base::Buffer payload;  // As received.
+    base::Buffer payload;  // As received. Empty if it omits keys and had to wait.
     bool omits_keys = false;
     absl::InlinedVector<Requester, 1> requesters;
     // Repeats with the omitted keys, which cannot be compared with payload.

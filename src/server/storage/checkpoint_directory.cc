@@ -27,11 +27,15 @@ template <typename Header>
 Result<Header> read_header(RecordReader& reader, const std::string& path,
                            std::span<const std::byte>& body) {
   const uint64_t offset = reader.get_offset();
-  ASSIGN_OR_RETURN(const auto record, reader.read_record());
-  body = record.value_or(std::span<const std::byte>());
+  const auto record = reader.read_record();
+  // A bad sector is reported as a failed read.
+  if (record.status().code() == ErrorCode::kIoError)
+    return describe_corruption(path, offset, record.status().message());
+  RETURN_IF_ERROR(record.status());
+  body = record->value_or(std::span<const std::byte>());
   const std::optional<Header> header = consume_struct<Header>(body);
   if (header) return *header;
-  return make_corruption_error(path, offset, "a record is missing or fails its checksum");
+  return describe_corruption(path, offset, "a record is missing or fails its checksum");
 }
 
 // Reads the records after a file's first, and returns the size of their rows.
@@ -42,7 +46,7 @@ Result<uint64_t> load_chunks(RecordReader& reader, const std::string& path,
     std::span<const std::byte> body;
     ASSIGN_OR_RETURN(const auto header, read_header<ChunkHeader>(reader, path, body));
     const Status status = rows.insert_packed_rows(header.table, body, table::RowFormat::kServer);
-    if (!status.ok()) return make_corruption_error(path, offset, status.message());
+    if (!status.ok()) return describe_corruption(path, offset, status.message());
     row_bytes += body.size();
     if (header.is_last != 0) return row_bytes;
   }
@@ -220,11 +224,14 @@ Status CheckpointDirectory::publish_file(protocol::ShardId shard, bool keeps_spa
 
 Status CheckpointDirectory::remove_checkpoint(protocol::ShardId shard) {
   RETURN_IF_ERROR(remove_deltas_before(shard, UINT64_MAX));
-  const ShardFiles files = std::exchange(get_shard_files(shard), {});
+  ShardFiles& files = get_shard_files(shard);
   if (!files.unfinished.path.empty()) {
     RETURN_IF_ERROR(file_system_.remove_path(files.unfinished.path));
   }
-  return file_system_.remove_path(get_file_path(shard, files.base_generation, kBaseSuffix));
+  RETURN_IF_ERROR(
+      file_system_.remove_path(get_file_path(shard, files.base_generation, kBaseSuffix)));
+  files = {};
+  return {};
 }
 
 }  // namespace spotps::server

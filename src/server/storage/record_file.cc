@@ -67,38 +67,56 @@ Status RecordWriter::append_record(std::span<const base::Buffer> parts) {
   size_t payload_bytes = 0;
   for (const base::Buffer& part : parts) payload_bytes += part.size();
   start_record(payload_bytes);
-  for (const base::Buffer& part : parts) add_part(part.span());
+  for (const base::Buffer& part : parts) RETURN_IF_ERROR(add_part(part.span()));
   return finish_record();
 }
 
 void RecordWriter::start_record(size_t max_payload_bytes) {
-  reserve_bytes(buffer_, get_record_bytes(max_payload_bytes));
-  payload_bytes_ = 0;
+  reserve_bytes(buffer_, std::min(get_record_bytes(max_payload_bytes), kMaxRecordBufferBytes));
+  buffered_bytes_ = sizeof(RecordHeader);
+  written_bytes_ = payload_bytes_ = 0;
   payload_hash_ = {};
 }
 
-void RecordWriter::add_part(std::span<const std::byte> part) {
-  SPOTPS_CHECK(get_record_bytes(payload_bytes_ + part.size()) <= buffer_.size());
+Status RecordWriter::add_part(std::span<const std::byte> part) {
   while (!part.empty()) {
-    const auto chunk = part.first(std::min(kCopyChunkBytes, part.size()));
-    base::copy_bypassing_cache(chunk, buffer_.data() + sizeof(RecordHeader) + payload_bytes_);
+    if (buffered_bytes_ == buffer_.size()) {
+      SPOTPS_CHECK(buffer_.size() == kMaxRecordBufferBytes);
+      RETURN_IF_ERROR(write_later_pages());
+    }
+    const auto chunk =
+        part.first(std::min({kCopyChunkBytes, part.size(), buffer_.size() - buffered_bytes_}));
+    base::copy_bypassing_cache(chunk, buffer_.data() + buffered_bytes_);
     payload_hash_.add_bytes(chunk);
+    buffered_bytes_ += chunk.size();
     payload_bytes_ += chunk.size();
     part = part.subspan(chunk.size());
   }
+  return {};
+}
+
+Status RecordWriter::write_later_pages() {
+  const auto pages = buffer_.span().first(buffered_bytes_).subspan(base::kPageBytes);
+  RETURN_IF_ERROR(file_->write_at(offset_ + base::kPageBytes + written_bytes_, pages));
+  written_bytes_ += pages.size();
+  buffered_bytes_ = base::kPageBytes;
+  return {};
 }
 
 Status RecordWriter::finish_record() {
-  const std::span<std::byte> record = buffer_.span().first(get_record_bytes(payload_bytes_));
-  const std::span<std::byte> padding = record.subspan(sizeof(RecordHeader) + payload_bytes_);
+  const std::span<std::byte> padding = buffer_.span()
+                                           .first(base::round_up(buffered_bytes_, base::kPageBytes))
+                                           .subspan(buffered_bytes_);
   std::ranges::fill(padding, std::byte{0});
   payload_hash_.add_bytes(padding);
+  buffered_bytes_ += padding.size();
+  if (written_bytes_ > 0) RETURN_IF_ERROR(write_later_pages());
   RecordHeader header{.payload_bytes = payload_bytes_,
                       .payload_checksum = payload_hash_.get_value()};
   header.header_checksum = compute_header_checksum(header, file_id_, offset_);
-  std::memcpy(record.data(), &header, sizeof(header));
-  RETURN_IF_ERROR(file_->write_at(offset_, record));
-  offset_ += record.size();
+  std::memcpy(buffer_.data(), &header, sizeof(header));
+  RETURN_IF_ERROR(file_->write_at(offset_, buffer_.span().first(buffered_bytes_)));
+  offset_ += get_record_bytes(payload_bytes_);
   return {};
 }
 
@@ -132,7 +150,8 @@ Result<std::span<std::byte>> RecordReader::read_pages(uint64_t offset, size_t si
   if (offset >= buffer_offset_ && offset < buffer_end)
     buffered_pages = buffer_.span().subspan(offset - buffer_offset_, buffer_end - offset);
   if (size <= buffered_pages.size()) return buffered_pages.first(size);
-  const size_t new_bytes = std::min<uint64_t>(size + kReadAheadBytes, size_ - offset);
+  const size_t new_bytes =
+      std::min<uint64_t>({size + kReadAheadBytes, kMaxRecordBufferBytes, size_ - offset});
   base::AlignedBuffer previous_buffer;
   if (buffer_.size() < new_bytes) previous_buffer = std::exchange(buffer_, {});
   const std::span<std::byte> pages = reserve_bytes(buffer_, new_bytes);
@@ -146,7 +165,30 @@ Result<std::span<std::byte>> RecordReader::read_pages(uint64_t offset, size_t si
   return pages.first(size);
 }
 
+Result<std::span<std::byte>> RecordReader::read_large_record(size_t record_bytes) {
+  const base::Buffer memory(record_bytes + base::kPageBytes);
+  const auto address = reinterpret_cast<uintptr_t>(memory.data());
+  large_record_ = memory.slice(base::round_up(address, base::kPageBytes) - address, record_bytes);
+  RETURN_IF_ERROR(file_->read_at(offset_, large_record_.span()));
+  return large_record_.span();
+}
+
+Result<uint64_t> RecordReader::peek_large_record_bytes() {
+  if (offset_ == size_) return 0;
+  ASSIGN_OR_RETURN(const auto page, read_pages(offset_, base::kPageBytes));
+  const std::optional<RecordHeader> header = parse_header(page, file_id_, offset_);
+  const uint64_t record_bytes = header ? get_record_bytes(header->payload_bytes) : 0;
+  return record_bytes > kMaxRecordBufferBytes ? record_bytes : 0;
+}
+
+base::Buffer RecordReader::retain_bytes(std::span<const std::byte> part) const {
+  return large_record_.empty()
+             ? base::Buffer::copy_from(part)
+             : large_record_.slice(part.data() - large_record_.data(), part.size());
+}
+
 Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
+  large_record_ = {};
   if (offset_ == size_) return std::nullopt;
   ASSIGN_OR_RETURN(std::span<const std::byte> record, read_pages(offset_, base::kPageBytes));
   const std::optional<RecordHeader> header = parse_header(record, file_id_, offset_);
@@ -157,7 +199,9 @@ Result<std::optional<std::span<const std::byte>>> RecordReader::read_record() {
   }
   if (header->payload_bytes > size_ - offset_ - sizeof(RecordHeader)) return std::nullopt;
   const size_t record_bytes = get_record_bytes(header->payload_bytes);
-  if (record_bytes > base::kPageBytes) {
+  if (record_bytes > kMaxRecordBufferBytes) {
+    ASSIGN_OR_RETURN(record, read_large_record(record_bytes));
+  } else if (record_bytes > base::kPageBytes) {
     ASSIGN_OR_RETURN(record, read_pages(offset_, record_bytes));
   }
   record = record.subspan(sizeof(RecordHeader));
@@ -180,11 +224,15 @@ Result<bool> RecordReader::has_later_record() {
   return false;
 }
 
+Status describe_corruption(const std::string& path, uint64_t offset, std::string_view problem) {
+  return make_error(ErrorCode::kDataLoss, "{} is corrupt at byte {}: {}", path, offset, problem);
+}
+
 Status make_corruption_error(const std::string& path, uint64_t offset, std::string_view problem) {
   return make_error(ErrorCode::kDataLoss,
-                    "{} is corrupt at byte {}: {}. Once status shows no under-replicated shard, "
-                    "restart this server with an empty data directory",
-                    path, offset, problem);
+                    "{}. Once status shows no under-replicated shard, restart this server with an "
+                    "empty data directory",
+                    describe_corruption(path, offset, problem).message());
 }
 
 Result<std::vector<std::string>> open_job_directory(base::FileSystem& file_system,

@@ -21,6 +21,9 @@ namespace spotps::server {
 constexpr uint32_t kRecordFormatVersion = 4;
 constexpr uint32_t kFirstRecordFormatVersion = 2;  // Of release 0.1.0. Only the payloads differ.
 
+// A larger record is written in pieces, and read into memory that its consumer takes over.
+constexpr size_t kMaxRecordBufferBytes = size_t{8} << 20;
+
 // Blocking; not thread-safe.
 class RecordWriter {
  public:
@@ -32,7 +35,7 @@ class RecordWriter {
 
   // The steps of append_record. The added parts total at most max_payload_bytes.
   void start_record(size_t max_payload_bytes);
-  void add_part(std::span<const std::byte> part);
+  Status add_part(std::span<const std::byte> part);
   Status finish_record();
 
   // Truncates a reused file after the last record, if it is much longer than its records.
@@ -44,10 +47,15 @@ class RecordWriter {
   uint64_t get_offset() const { return offset_; }
 
  private:
+  Status write_later_pages();
+
   std::unique_ptr<base::File> file_;
   uint64_t file_id_ = 0;
   uint64_t offset_ = 0;
+  // The record's first page, whose header is known last, and the unwritten bytes of later pages.
   base::AlignedBuffer buffer_;
+  size_t buffered_bytes_ = 0;
+  size_t written_bytes_ = 0;  // Of those later pages.
   size_t payload_bytes_ = 0;
   base::IncrementalHash payload_hash_;
 };
@@ -64,6 +72,14 @@ class RecordReader {
   // valid record at get_offset().
   Result<std::optional<std::span<const std::byte>>> read_record();
 
+  // Returns the memory that read_record would allocate for a record above kMaxRecordBufferBytes,
+  // or else 0.
+  Result<uint64_t> peek_large_record_bytes();
+
+  // Returns a lasting buffer with part, which is within the last result of read_record. A record
+  // above kMaxRecordBufferBytes is not copied.
+  base::Buffer retain_bytes(std::span<const std::byte> part) const;
+
   // Returns whether a valid record header exists beyond get_offset().
   Result<bool> has_later_record();
 
@@ -77,6 +93,7 @@ class RecordReader {
                uint32_t min_format_version);
 
   Result<std::span<std::byte>> read_pages(uint64_t offset, size_t size);
+  Result<std::span<std::byte>> read_large_record(size_t record_bytes);
 
   std::unique_ptr<base::File> file_;
   std::string path_;
@@ -87,9 +104,12 @@ class RecordReader {
   base::AlignedBuffer buffer_;
   uint64_t buffer_offset_ = 0;  // In the file.
   uint64_t buffered_bytes_ = 0;
+  base::Buffer large_record_;  // Empty unless the last record exceeded kMaxRecordBufferBytes.
 };
 
-// Returns "<path> is corrupt at byte <offset>: <problem>", and what the operator can do.
+// Returns kDataLoss with "<path> is corrupt at byte <offset>: <problem>".
+Status describe_corruption(const std::string& path, uint64_t offset, std::string_view problem);
+// The same for an error that stops the server. It adds what the operator can do.
 Status make_corruption_error(const std::string& path, uint64_t offset, std::string_view problem);
 
 // Creates the directory if needed and returns its entries' names. It makes the directory and its

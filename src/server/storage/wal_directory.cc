@@ -17,14 +17,15 @@ struct EntryHeader {
   protocol::LogPosition position;
 };
 
-bool decode_entries(std::span<const std::byte> record, uint64_t record_offset, WalChunk& chunk) {
+bool decode_entries(const RecordReader& reader, std::span<const std::byte> record,
+                    uint64_t record_offset, WalChunk& chunk) {
   const uint64_t end_offset = RecordReader::get_payload_offset(record_offset) + record.size();
   while (!record.empty()) {
     const std::optional<EntryHeader> header = consume_struct<EntryHeader>(record);
     if (!header || header->payload_bytes > record.size()) return false;
     chunk.payload_offsets.push_back(end_offset - record.size());
     chunk.entries.push_back({header->attempt_id,
-                             base::Buffer::copy_from(record.first(header->payload_bytes)),
+                             reader.retain_bytes(record.first(header->payload_bytes)),
                              header->position});
     record = record.subspan(header->payload_bytes);
   }
@@ -73,7 +74,7 @@ Result<std::vector<SegmentNumber>> WalDirectory::open_directory() {
 }
 
 Status WalDirectory::save_replay_offsets(const ReplayOffsets& offsets) {
-  ReplayOffsets previous_offsets = std::exchange(replay_offsets_, offsets);
+  ReplayOffsets previous_offsets = replay_offsets_;
   for (const auto& [segment, offset] : offsets) {
     const auto previous = previous_offsets.find(segment);
     if (previous != previous_offsets.end() && previous->second == offset) {
@@ -85,6 +86,7 @@ Status WalDirectory::save_replay_offsets(const ReplayOffsets& offsets) {
   }
   for (const auto& [segment, offset] : previous_offsets)
     RETURN_IF_ERROR(file_system_.remove_path(get_offset_path(segment, offset)));
+  replay_offsets_ = offsets;
   return {};
 }
 
@@ -94,7 +96,8 @@ Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment) 
 }
 
 Result<WalChunk> WalDirectory::read_chunk(SegmentNumber segment, uint64_t offset,
-                                          uint64_t min_bytes, uint32_t min_format_version) const {
+                                          uint64_t min_bytes, uint32_t min_format_version,
+                                          const std::function<bool(uint64_t)>& can_allocate) const {
   const std::string path = get_file_path(segment, kSegmentSuffix);
   ASSIGN_OR_RETURN(auto reader, RecordReader::open(file_system_, path, get_file_id(segment),
                                                    min_format_version));
@@ -106,9 +109,15 @@ Result<WalChunk> WalDirectory::read_chunk(SegmentNumber segment, uint64_t offset
       chunk.next_offset = record_offset;
       return chunk;
     }
+    ASSIGN_OR_RETURN(const uint64_t large_bytes, reader.peek_large_record_bytes());
+    if (large_bytes > 0 && can_allocate && !can_allocate(large_bytes)) {
+      chunk.next_offset = record_offset;
+      chunk.refused_bytes = large_bytes;
+      return chunk;
+    }
     ASSIGN_OR_RETURN(const auto record, reader.read_record());
     if (!record) break;
-    if (!decode_entries(*record, record_offset, chunk)) {
+    if (!decode_entries(reader, *record, record_offset, chunk)) {
       return make_corruption_error(path, record_offset, "an entry exceeds its record");
     }
   }
@@ -129,9 +138,10 @@ Status WalDirectory::append_entries(WalStream& stream, std::span<const WalEntry>
   stream.writer.start_record(max_payload_bytes);
   for (const WalEntry& entry : entries) {
     const EntryHeader header{entry.attempt_id, entry.count_payload_bytes(), entry.position};
-    stream.writer.add_part(std::as_bytes(std::span(&header, 1)));
-    stream.writer.add_part(entry.payload.span());
-    for (const base::Buffer& part : entry.further_parts) stream.writer.add_part(part.span());
+    RETURN_IF_ERROR(stream.writer.add_part(std::as_bytes(std::span(&header, 1))));
+    RETURN_IF_ERROR(stream.writer.add_part(entry.payload.span()));
+    for (const base::Buffer& part : entry.further_parts)
+      RETURN_IF_ERROR(stream.writer.add_part(part.span()));
   }
   RETURN_IF_ERROR(stream.writer.finish_record());
   return stream.writer.sync_file();
@@ -158,7 +168,12 @@ Status WalDirectory::remove_excess_spares(size_t max_count) {
     const SegmentNumber segment = std::ranges::min(spare_segments_);
     std::erase(spare_segments_, segment);
     lock.unlock();
-    RETURN_IF_ERROR(file_system_.remove_path(get_file_path(segment, kSpareSuffix)));
+    if (Status error = file_system_.remove_path(get_file_path(segment, kSpareSuffix));
+        !error.ok()) {
+      lock.lock();
+      spare_segments_.push_back(segment);
+      return error;
+    }
   }
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -45,6 +46,7 @@ struct WalChunk {
   std::vector<WalEntry> entries;
   std::vector<uint64_t> payload_offsets;  // Of each entry, in the segment's file.
   std::optional<uint64_t> next_offset;    // Unset at the segment's end or torn tail.
+  uint64_t refused_bytes = 0;  // The size of the record at next_offset, if memory lacked for it.
 };
 
 // The segment files of a WAL. Blocking. Thread-safe after open_directory, for distinct streams.
@@ -66,9 +68,11 @@ class WalDirectory {
   // corrupt.
   Result<std::vector<WalEntry>> read_segment(SegmentNumber segment) const;
 
-  // Like read_segment, but starts at offset and stops after the record that reaches min_bytes.
+  // Like read_segment, but starts at offset and stops after the record that reaches min_bytes. It
+  // also stops before a record above kMaxRecordBufferBytes whose size can_allocate refuses.
   Result<WalChunk> read_chunk(SegmentNumber segment, uint64_t offset, uint64_t min_bytes,
-                              uint32_t min_format_version = kRecordFormatVersion) const;
+                              uint32_t min_format_version = kRecordFormatVersion,
+                              const std::function<bool(uint64_t)>& can_allocate = {}) const;
 
   // Durably writes entries as one record, starting a segment if none is open. A record without
   // entries is a marker: it proves to recovery that the record before it was synced.

@@ -27,11 +27,19 @@ void WalReplay::read_chunk(EntryCallback on_entry, base::Task on_finished) {
   const auto chunk = std::make_shared<WalChunk>();
   context_.run_in_background(
       [this, cursor, min_bytes, chunk]() -> Status {
-        ASSIGN_OR_RETURN(*chunk, directory_.read_chunk(cursor.segment, cursor.offset, min_bytes));
+        const auto can_allocate = [this](uint64_t byte_count) {
+          return context_.get_options().measure_free_memory(/*trims_heap=*/true) >=
+                 byte_count + kMaxRecordBufferBytes;
+        };
+        ASSIGN_OR_RETURN(*chunk, directory_.read_chunk(cursor.segment, cursor.offset, min_bytes,
+                                                       kRecordFormatVersion, can_allocate));
         return {};
       },
       [this, cursor, chunk, on_entry = std::move(on_entry),
        on_finished = std::move(on_finished)]() mutable {
+        if (chunk->refused_bytes > 0 && chunk->next_offset == cursor.offset)
+          return wait_for_memory(cursor.segment, chunk->refused_bytes, std::move(on_finished));
+        memory_wait_start_time_.reset();
         Chunk added{.number = ++last_chunk_number_, .next_offset = chunk->next_offset};
         for (const WalEntry& entry : chunk->entries) {
           on_entry(entry, added.number);
@@ -43,6 +51,24 @@ void WalReplay::read_chunk(EntryCallback on_entry, base::Task on_finished) {
         is_reading_ = false;
         on_finished();
       });
+}
+
+// Applied entries and obsolete stage requests are freed meanwhile.
+void WalReplay::wait_for_memory(SegmentNumber segment, uint64_t byte_count,
+                                base::Task on_finished) {
+  if (!memory_wait_start_time_) memory_wait_start_time_ = context_.now();
+  if (context_.now() - *memory_wait_start_time_ >= rpc::kRecoveryTimeout) {
+    return context_.stop_with_error(make_error(ErrorCode::kFailedPrecondition,
+                                               "the replay of {} needs {} MiB of free memory for "
+                                               "one record; restart this server with more memory",
+                                               directory_.get_segment_path(segment),
+                                               (byte_count + kMaxRecordBufferBytes) >> 20));
+  }
+  context_.post_after(rpc::kHeartbeatInterval,
+                      [this, on_finished = std::move(on_finished)]() mutable {
+                        is_reading_ = false;
+                        on_finished();
+                      });
 }
 
 protocol::LogIndex WalReplay::get_recovered_index() const {
@@ -101,7 +127,7 @@ std::vector<SegmentNumber> WalReplay::release_chunks(const SegmentSet& required_
 void WalReplay::save_progress() {
   if (is_saving_ || !std::exchange(has_unsaved_offsets_, false)) return;
   is_saving_ = true;
-  context_.run_in_background(
+  context_.run_with_retries(
       [this, offsets = offsets_] { return directory_.save_replay_offsets(offsets); },
       [this] {
         is_saving_ = false;

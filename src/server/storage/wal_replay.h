@@ -28,7 +28,8 @@ class WalReplay {
   bool is_repeated() const { return is_repeated_; }
 
   // Passes the next few MiB of entries to on_entry, and then calls on_finished. Does nothing before
-  // the start, after the end, or until the previous call has finished.
+  // the start, after the end, or until the previous call has finished. It passes no entry if the
+  // next one does not fit into the memory yet.
   void read_chunk(EntryCallback on_entry, base::Task on_finished);
 
   // The entries that were appended before this log index have been read, apart from a few that
@@ -61,6 +62,7 @@ class WalReplay {
     std::optional<uint64_t> next_offset;  // Unset for the last of its segment.
   };
 
+  void wait_for_memory(SegmentNumber segment, uint64_t byte_count, base::Task on_finished);
   void open_next_segment(protocol::LogIndex log_index);
   void advance_cursor(Cursor cursor, const WalChunk& chunk);
   void save_progress();
@@ -73,6 +75,7 @@ class WalReplay {
   // Above every real segment.
   SegmentNumber last_chunk_number_ = SegmentNumber{1} << 62;
   bool is_reading_ = false;
+  std::optional<base::TimePoint> memory_wait_start_time_;
   bool is_repeated_ = false;
 
   WalDirectory::ReplayOffsets offsets_;  // Of the segments that are left.

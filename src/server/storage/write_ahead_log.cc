@@ -7,7 +7,7 @@ namespace spotps::server {
 namespace {
 
 // Larger writes are no faster, and delay their first entry.
-constexpr uint64_t kMaxGroupBytes = (uint64_t{8} << 20) - (uint64_t{64} << 10);
+constexpr uint64_t kMaxGroupBytes = kMaxRecordBufferBytes - (uint64_t{64} << 10);
 
 }  // namespace
 
@@ -60,11 +60,11 @@ void WriteAheadLog::start_recycling() {
   const bool has_work =
       !released_segments_.empty() || directory_.get_spare_count() > max_spare_count_;
   if (!has_work || std::exchange(is_recycling_, true)) return;
-  context_.run_in_background(
-      [this, segments = std::exchange(released_segments_, {}), max_count = max_spare_count_] {
-        for (const SegmentNumber segment : segments) {
-          RETURN_IF_ERROR(directory_.recycle_segment(segment));
-        }
+  context_.run_with_retries(
+      [this, segments = std::exchange(released_segments_, {}), index = size_t{0},
+       max_count = max_spare_count_]() mutable {
+        for (; index < segments.size(); ++index)
+          RETURN_IF_ERROR(directory_.recycle_segment(segments[index]));
         return directory_.remove_excess_spares(max_count);
       },
       [this] { is_recycling_ = false; });

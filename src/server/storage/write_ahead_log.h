@@ -41,6 +41,8 @@ class WriteAheadLog {
     max_spare_count_ = 1 + max_bytes / context_.get_options().wal_segment_bytes;
   }
 
+  bool is_recycling() const { return is_recycling_; }
+
   // Returns the total size of those of segments that are closed.
   uint64_t count_closed_bytes(const SegmentSet& segments) const;
 

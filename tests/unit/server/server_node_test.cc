@@ -2,6 +2,7 @@
 
 #include "protocol/key_hash.h"
 #include "protocol/slice.h"
+#include "server/storage/wal_directory.h"
 #include "unit/server/server_fixture.h"
 
 namespace spotps::server {
@@ -313,7 +314,7 @@ TEST_F(ServerNodeTest, CorruptWalStopsTheNode) {
   expect_exit_with_error("000000000001.wal is corrupt at byte 0");
 }
 
-TEST_F(ServerNodeTest, CorruptCheckpointStopsTheNode) {
+TEST_F(ServerNodeTest, CorruptCheckpointIsKeptAndItsReplicaServesNoPull) {
   use_tiny_thresholds();
   start_server();
   push_value(1);
@@ -325,7 +326,64 @@ TEST_F(ServerNodeTest, CorruptCheckpointStopsTheNode) {
   ASSERT_NE(name, names.end());
   flip_bit(get_job_directory() + "/" + *name, 4096 + 48);
   start_server();
-  expect_exit_with_error(*name + " is corrupt at byte 4096");
+  run_for(2s);
+  EXPECT_FALSE(exit_status_);
+  EXPECT_EQ(pull_latest_value(), std::nullopt);
+  EXPECT_FALSE(last_report_.has_synced());
+  EXPECT_EQ(last_report_.staged_bytes(), 0);
+
+  flip_bit(get_job_directory() + "/" + *name, 4096 + 48);
+  start_server();
+  EXPECT_EQ(pull_latest_value(), 1);
+}
+
+TEST_F(ServerNodeTest, ReplayWaitsForTheMemoryOfALargeRecord) {
+  start_server();
+  push_value(1);
+  run_for(200ms);
+  // This attempt never commits.
+  const WalEntry entry{make_attempt(),
+                       protocol::encode_slice(0, 0, protocol::Operation::kUpdate, std::array{kKey},
+                                              std::vector<std::byte>(kMaxRecordBufferBytes))};
+  WalDirectory wal(base::get_posix_file_system(), get_job_directory(), spec_.job_id());
+  WalStream stream;
+  ASSERT_TRUE(wal.open_directory().ok() && wal.append_entries(stream, {&entry, 1}).ok());
+
+  uint64_t free_bytes = kMaxRecordBufferBytes;
+  options_.measure_free_memory = [&](bool) { return free_bytes; };
+  start_server();
+  run_for(1s);
+  EXPECT_FALSE(exit_status_);
+  EXPECT_EQ(pull_latest_value(), std::nullopt);
+  free_bytes = uint64_t{1} << 30;
+  run_for(300ms);
+  EXPECT_EQ(pull_latest_value(), 1);
+
+  free_bytes = kMaxRecordBufferBytes;
+  start_server();
+  run_for(61s);
+  expect_exit_with_error("needs 16 MiB of free memory");
+}
+
+TEST_F(ServerNodeTest, FailedRecyclingOfASegmentIsRepeated) {
+  use_tiny_thresholds();
+  start_server();
+  const std::string spare_path = get_job_directory() + "/000000000001.spare";
+  std::filesystem::create_directory(spare_path);
+  push_value(1);
+  run_for(1s);
+  EXPECT_FALSE(exit_status_);
+  std::filesystem::remove(spare_path);
+  run_for(3s);
+  EXPECT_TRUE(std::filesystem::is_regular_file(spare_path));
+  EXPECT_EQ(pull_latest_value(), 1);
+}
+
+TEST_F(ServerNodeTest, DeletedJobDirectoryStopsTheNode) {
+  start_server();
+  std::filesystem::remove_all(get_job_directory());
+  run_for(400ms);
+  EXPECT_EQ(exit_status_.value_or(Status()).code(), ErrorCode::kNotFound);
 }
 
 TEST_F(ServerNodeTest, FullDiskStopsTheNodeWithoutAnAcknowledgement) {

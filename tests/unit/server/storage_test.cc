@@ -85,6 +85,27 @@ TEST_F(WalTest, RestoresEntriesOfAnySizeAndAlignment) {
   }
 }
 
+TEST_F(WalTest, RestoresRecordsThatExceedTheBuffer) {
+  constexpr size_t kFullBufferBytes = kMaxRecordBufferBytes - 64;  // With both headers.
+  constexpr size_t kPieceBytes = kMaxRecordBufferBytes - base::kPageBytes;
+  std::vector<WalEntry> entries;
+  for (const size_t size : {kFullBufferBytes, kFullBufferBytes + 1, kFullBufferBytes + kPieceBytes,
+                            size_t{100}, 3 * kMaxRecordBufferBytes + 5}) {
+    const base::Buffer payload(size);
+    for (size_t index = 0; index < size; ++index)
+      payload.data()[index] = static_cast<std::byte>(base::mix64(size + index));
+    entries.push_back({size, payload});
+    ASSERT_TRUE(wal_.append_entries(stream_, {&entries.back(), 1}).ok());
+  }
+  const std::vector<WalEntry> restored = *wal_.read_segment(1);
+  ASSERT_EQ(restored.size(), entries.size());
+  for (size_t index = 0; index < entries.size(); ++index) {
+    EXPECT_TRUE(restored[index].payload.view() == entries[index].payload.view()) << index;
+  }
+  flip_bit(first_path_, stream_.writer.get_offset() - kMaxRecordBufferBytes);
+  EXPECT_EQ(wal_.read_segment(1)->size(), entries.size() - 1);
+}
+
 TEST_F(WalTest, TornTailLosesOnlyTheLastRecord) {
   append_records({1, 2});
   for (const uint64_t offset : {kRecordBytes, kRecordBytes + 40, 2 * kRecordBytes - 1}) {

@@ -62,13 +62,31 @@ TEST(WalLimitsTest, TwiceTheRowsAndTwoGibibytesLetCheckpointsWriteLessThanTheWal
   }
 }
 
+TEST(WalLimitsTest, LeaveSpaceForARestartOfEtcd) {
+  const auto compute_free_bytes = [](uint64_t row_bytes, uint64_t capacity_bytes) {
+    const WalLimits limits = compute_wal_limits({}, {.row_bytes = row_bytes,
+                                                     .max_shard_bytes = row_bytes / 16,
+                                                     .checkpoint_cost_bytes = row_bytes,
+                                                     .capacity_bytes = capacity_bytes});
+    return capacity_bytes - row_bytes - limits.max_checkpoint_count * (row_bytes / 16) -
+           limits.max_committed_bytes - 4 * limits.segment_bytes;
+  };
+  EXPECT_GT(compute_free_bytes(87 * kMebibyte, 678 * kMebibyte), 200 * kMebibyte);
+  // The documented sizes, of which etcd uses 2 GiB.
+  for (uint64_t row_bytes = kGibibyte; row_bytes <= 16 * kGibibyte; row_bytes *= 2) {
+    EXPECT_GT(compute_free_bytes(row_bytes, 2 * row_bytes + 10 * kGibibyte), 3 * kGibibyte)
+        << "row_bytes " << row_bytes;
+  }
+}
+
 TEST(WalLimitsTest, OtherServersOnTheDiskLimitTheWalButNotTheRows) {
   StorageSizes sizes{.row_bytes = 100 * kMebibyte, .capacity_bytes = 1000 * kMebibyte};
   const WalLimits exclusive_limits = compute_wal_limits({}, sizes);
   sizes.other_server_bytes = 600 * kMebibyte;
   const WalLimits limits = compute_wal_limits({}, sizes);
-  EXPECT_GT(limits.max_committed_bytes, 270 * kMebibyte);
-  EXPECT_LT(limits.max_committed_bytes, 300 * kMebibyte);
+  // 300 MiB are available, of which 94 MiB stay free for etcd.
+  EXPECT_GT(limits.max_committed_bytes, 186 * kMebibyte);
+  EXPECT_LT(limits.max_committed_bytes, 206 * kMebibyte);
   EXPECT_EQ(limits.max_row_bytes, exclusive_limits.max_row_bytes);
 }
 
