@@ -7,6 +7,7 @@
 #include "cli/fleet_prediction.h"
 #include "cli/input_options.h"
 #include "cli/text_output.h"
+#include "data/features/kept_cells.h"
 #include "data/features/label_columns.h"
 #include "data/pipe_spool.h"
 #include "models/model.h"
@@ -99,7 +100,9 @@ std::string format_quality_table(const protocol::Json& quality) {
                                  lacks_weights ? "\tweighting" : "");
   const auto append_lines = [&](std::string_view slice, const protocol::Json& fields) {
     for (const auto& [label, figures] : fields.at("labels").items()) {
-      text += fmt::format("{}\t{}\t{}", slice, label, figures.at("example_count").dump());
+      text += fmt::format("{}\t", slice);
+      data::append_kept_cell(std::string_view(label), text);
+      text += fmt::format("\t{}", figures.at("example_count").dump());
       for (const char* name : names) {
         const protocol::Json& figure = figures.at(name);
         text += fmt::format("\t{:.6f}", figure.is_null() ? NAN : figure.get<double>());

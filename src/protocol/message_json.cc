@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
+#include <google/protobuf/stubs/common.h>
 
 #include <cstdlib>
 
@@ -64,6 +65,27 @@ Json convert_repeated_field(const Message& message, const FieldDescriptor* field
   return sorted_entries;
 }
 
+// U+FFFD would give one key to names that differ only in Latin-1 letters.
+Json escape_invalid_keys(Json json) {
+  if (!json.is_structured()) return json;
+  if (json.is_array()) {
+    for (Json& element : json) element = escape_invalid_keys(std::move(element));
+    return json;
+  }
+  Json::object_t members;
+  members.reserve(json.size());
+  for (auto& [key, value] : json.get_ref<Json::object_t&>()) {
+    const bool is_valid = google::protobuf::internal::IsStructurallyValidUTF8(key);
+    std::string escaped_key;
+    for (const unsigned char byte : key) {
+      escaped_key += is_valid || byte < 0x80 ? std::string(1, static_cast<char>(byte))
+                                             : fmt::format("\\x{:02x}", byte);
+    }
+    members.emplace_back(std::move(escaped_key), escape_invalid_keys(std::move(value)));
+  }
+  return members;
+}
+
 }  // namespace
 
 Json convert_to_json(const Message& message) {
@@ -81,7 +103,9 @@ Json convert_to_json(const Message& message) {
 }
 
 std::string format_json(const Json& json, bool is_indented) {
-  return json.dump(is_indented ? 2 : -1, ' ', false, Json::error_handler_t::replace) + '\n';
+  return escape_invalid_keys(json).dump(is_indented ? 2 : -1, ' ', false,
+                                        Json::error_handler_t::replace) +
+         '\n';
 }
 
 }  // namespace spotps::protocol

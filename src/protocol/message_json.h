@@ -14,7 +14,7 @@ using Json = nlohmann::ordered_json;
 // hold IDs and hashes that a double cannot represent, are strings.
 Json convert_to_json(const google::protobuf::Message& message);
 
-// Serializes with a final newline. Invalid UTF-8 becomes U+FFFD.
+// Serializes with a final newline. Invalid UTF-8 becomes U+FFFD in a value, and \xNN in a key.
 std::string format_json(const Json& json, bool is_indented = true);
 
 }  // namespace spotps::protocol

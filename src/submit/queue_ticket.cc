@@ -6,6 +6,7 @@
 #include "base/text_format.h"
 #include "object_store/byte_source.h"
 #include "protocol/job_state.h"
+#include "protocol/messaging.h"
 #include "rpc/timing.h"
 
 namespace spotps::submit {
@@ -47,8 +48,8 @@ Status QueueTicket::renew_position(const SubmitterOptions& options) {
   pb::Message request;
   pb::QueuedJob& job = *request.mutable_job_request()->mutable_queued_job();
   job.set_ticket(base::generate_system_random());
-  job.set_output(
-      base::escape_for_terminal(object_store::redact_location(options.get_output_location())));
+  job.set_output(protocol::sanitize_failure_reason(
+      base::escape_for_terminal(object_store::redact_location(options.get_output_location()))));
   while (true) {
     const bool leaves_queue = options.stop_token.stop_requested();
     request.mutable_job_request()->set_leaves_queue(leaves_queue);

@@ -48,7 +48,8 @@ std::string format_validation(const protocol::Json& report) {
     return format_figures("Validation", report, "validation_");
   }
   std::string text;
-  for (const auto& [name, figures] : report.at("validation_labels").items()) {
+  for (const auto& [label, figures] : report.at("validation_labels").items()) {
+    const std::string name = base::escape_for_terminal(label);
     text += figures.at("example_count") == 0
                 ? fmt::format("Validation of {}: none, because no row has this label\n", name)
                 : format_figures(fmt::format("Validation of {}:", name), figures, "");

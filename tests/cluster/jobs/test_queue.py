@@ -1,5 +1,6 @@
 """`submit --queue` and `worker --stay` share a cluster between jobs."""
 
+import os
 import signal
 
 from harness import wait_until
@@ -75,3 +76,12 @@ def test_command_that_loses_the_cluster_lists_its_input_again(storage, start_spo
     cluster.start_worker()
     submitter.wait_for_success()
     assert read_key_counts(tmp_path / "out") == {1: 10, 2: 10}
+
+
+def test_queued_job_with_a_latin_1_output_runs(start_spotps, tmp_path):
+    cluster = JobCluster(start_spotps, tmp_path)
+    cluster.start_command("worker", "--stay")
+    output_directory = tmp_path / os.fsdecode(b"M\xfchl")
+    arguments = [*make_arguments(tmp_path, 0)[:-1], output_directory, "--queue"]
+    cluster.start_submitter(*arguments).wait_for_success()
+    assert read_key_counts(output_directory) == {1: 10}
