@@ -1,7 +1,7 @@
 # The bugs of 0.3.0, and their fixes in 0.4.0
 
 Testers, who were models, reproduced about 145 bugs in 0.3.0. [`bugs/`](bugs) has a file for each, and for each later find. The
-[manual](../docs/known-issues.md) lists those that remain.
+[manual](../README.md#known-issues) lists those that remain.
 
 ## What the tests of the fixes showed
 

@@ -5,6 +5,7 @@
 - **Area:** Reassignment
 - **Found by:** the tester of the history
 - **Test:** `tests/unit/scheduler/faulty_workers_test.cc`: `BusyLoopMovesInTimeIfUnitsTakeUnderTenSeconds`, `BusyLoopMovesInTimeIfUnitsTakeLonger`
+- **Known issue:** If units take over 10 s, a unit that hangs in a busy loop is replaced only after their usual time: 22.6 s with units of 15 s.
 
 The deadline was the unit's usual time plus at least 3.3 s, and a backup also had to be predicted to finish first.
 The [rule for overdue computations](hang-beside-slow-worker.md) covers units of up to 9.75 s. The original script's

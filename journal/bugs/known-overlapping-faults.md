@@ -5,6 +5,7 @@
 - **Area:** Reassignment
 - **Found by:** the tester of the history
 - **Test:** `tests/cluster/input/test_reassignment.py::test_worker_lost_with_the_quorum_is_replaced_in_time_and_counted`, `tests/unit/scheduler/scheduler_checkpoint_test.cc::ReassignmentTimeIncludesACoordinatorOutage`
+- **Known issue:** Nothing is reassigned while two coordinators are down. After that, the cluster waits for all three or for `spotps recover`.
 
 Every grant needs an active coordinator, which needs etcd's quorum; without that, nothing could commit exactly
 once. So the original script, which measures from the fault, cannot pass. The test measures 10 s from the restart

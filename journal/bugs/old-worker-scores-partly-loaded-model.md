@@ -10,4 +10,4 @@ During a rolling upgrade from 0.5.0, the initial model got the loss of a constan
 
 **Cause:** coordinators assign validation chunks during the load, and a worker of 0.5.0 ignores `ChunkReply.are_rows_pending`. Servers answered its lookups with zeros for the missing rows.
 
-**Fix:** a server refuses a lookup of the initial rows until the replica has applied the last load unit.
+**Fix:** a server refuses a lookup of the initial rows until the replica has applied the last load unit. The protocol now has version 6, so a worker of 0.5.0 cannot join either.
