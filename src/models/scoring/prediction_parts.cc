@@ -50,8 +50,11 @@ class PredictionWriter final : public UnitTrainer {
 
 }  // namespace
 
+std::string get_prediction_part_prefix(uint64_t job_id) { return fmt::format("job{}-", job_id); }
+
 std::string get_prediction_part_name(uint64_t job_id, uint64_t first_unit, uint64_t attempt_id) {
-  return fmt::format("job{}-unit{}-attempt{}", job_id, first_unit, attempt_id);
+  return fmt::format("{}unit{}-attempt{}", get_prediction_part_prefix(job_id), first_unit,
+                     attempt_id);
 }
 
 Result<std::unique_ptr<UnitTrainer>> make_prediction_writer(const JobInfo& job,

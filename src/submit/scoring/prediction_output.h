@@ -5,14 +5,18 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "object_store/directory.h"
+#include "protocol/message_json.h"
 #include "submit/submitter_options.h"
 
 namespace spotps::submit {
 
 // The --output of `predict`: a local directory or an S3 prefix, whose predictions.tsv is absent or
-// complete. _predictions.json precedes that file, and has the settings of its job.
+// complete. _predictions.json precedes that file, and has the settings of its job. In a bucket, it
+// also excludes other jobs from publishing, for as long as its own job has parts. A local
+// directory is locked by the command.
 class PredictionOutput {
  public:
   // Performs no I/O.
@@ -23,7 +27,7 @@ class PredictionOutput {
   // Returns the absolute path or the URL to which workers write.
   const std::string& get_part_location() const { return part_location_; }
 
-  // Returns kFailedPrecondition if the predictions exist, but spec would write others.
+  // Returns kFailedPrecondition if other predictions than spec's exist or are being published.
   Result<bool> has_predictions(const pb::JobSpec& spec) const;
 
   // Also finds missing permissions before the job starts.
@@ -34,15 +38,30 @@ class PredictionOutput {
   Status publish_parts(const pb::JobSpec& spec, std::span<const std::string> part_names,
                        uint64_t line_count, absl::FunctionRef<Status()> confirm) const;
 
-  // Removes the parts of every job, and logs an error.
-  void remove_parts() const;
+  // Both log an error. The second requires that the predictions are published.
+  void remove_job_parts(uint64_t job_id) const;
+  void remove_all_parts() const;
 
  private:
   explicit PredictionOutput(const SubmitterOptions& options) : options_(options) {}
 
   bool is_local() const { return options_.output_url.empty(); }
 
+  // Returns a value other than an object if the record is absent or malformed.
+  Result<protocol::Json> read_record() const;
+
+  // Returns kFailedPrecondition if record has other settings than spec, and its job still has
+  // parts.
+  Status check_no_other_publication(const protocol::Json& record, const pb::JobSpec& spec) const;
+
+  // Returns kFailedPrecondition if a job with other settings has written its record first.
+  Status write_record(const pb::JobSpec& spec, const std::string& contents) const;
+
+  Result<std::vector<std::string>> list_parts(std::string_view name_prefix) const;
+  void remove_parts(std::string_view name_prefix) const;
+
   const SubmitterOptions& options_;
+  object_store::RetryPolicy retry_;
   std::string part_location_;
   std::unique_ptr<object_store::Directory> directory_;
   std::unique_ptr<object_store::Directory> part_directory_;

@@ -8,6 +8,7 @@
 #include "base/file_system.h"
 #include "base/text_format.h"
 #include "models/scoring/prediction_parts.h"
+#include "models/workload.h"
 #include "protocol/job_state.h"
 #include "submit/export/commit_history.h"
 #include "submit/export/shard_holders.h"
@@ -15,6 +16,7 @@
 #include "submit/planning/job_settings.h"
 #include "submit/publication/job_results.h"
 #include "submit/queue_ticket.h"
+#include "submit/resume/input_check.h"
 #include "submit/run_job.h"
 #include "submit/scoring/plan_scoring_job.h"
 #include "submit/scoring/prediction_output.h"
@@ -60,12 +62,13 @@ class ScoringCommand {
     }
     RETURN_IF_ERROR(output_.create_part_directory());
     Status status = run_job_until_sealed(run_, client_, spec);
+    if (status.ok()) status = check_input_is_unchanged(spec);
     if (status.ok()) status = publish_predictions(spec);
     if (status.ok() || status.code() == kPlanOutdated) return status;
     // A duplicate of this command may have published the predictions and removed their parts.
     const Result<bool> has_predictions = output_.has_predictions(spec_);
     if (has_predictions.ok() && *has_predictions) return {};
-    if (status.code() == kJobCancelled) output_.remove_parts();
+    if (status.code() == kJobCancelled) output_.remove_job_parts(spec.job_id());
     if (status.code() != ErrorCode::kDataLoss) return status;
     return make_error(status.code(), "{}; {}, and repeat the command", status.message(),
                       run_.discard_instruction);
@@ -73,7 +76,7 @@ class ScoringCommand {
 
   // The command that has published the predictions may have crashed before this.
   Status clean_up_job() {
-    output_.remove_parts();
+    output_.remove_all_parts();
     ASSIGN_OR_RETURN(const pb::JobReply job,
                      client_.fetch_job(0, std::min(run_.outage_timeout, kCleanupTimeout)));
     if (!protocol::is_unfinished(job.phase()) || !check_is_own_job(job.spec()).ok()) return {};
@@ -86,6 +89,26 @@ class ScoringCommand {
                                             pb::ControlRequest::Action action) {
     return client_.control_job(spec.job_id(), client::make_control_request(action),
                                run_.outage_timeout);
+  }
+
+  // Cancels the job if a file has changed. The parts of a URL without a version may have the rows
+  // of either contents, so restoring the file must not publish them.
+  Status check_input_is_unchanged(const pb::JobSpec& spec) {
+    ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec_.workload()));
+    const Status error = check_recorded_files(run_, workload, /*was_verified=*/true).status();
+    if (error.ok()) return {};
+    if (error.code() != ErrorCode::kFailedPrecondition) {
+      return make_unverified_input_error(spec, error);
+    }
+    const Status status = send_control_request(spec, pb::ControlRequest::CANCEL).status();
+    if (!status.ok()) {
+      return make_error(error.code(), "{}; {} to discard job {}, which could not be cancelled: {}",
+                        error.message(), run_.discard_instruction, spec.job_id(), status.message());
+    }
+    output_.remove_job_parts(spec.job_id());
+    return make_error(error.code(),
+                      "{}. Job {} is cancelled; repeat the command to score the present contents",
+                      error.message(), spec.job_id());
   }
 
   // Returns the names of the committed attempts' parts, in the order of their units.

@@ -163,6 +163,82 @@ def test_bucket_has_no_predictions_until_the_upload_completes(cluster, directory
         assert is_equal and cluster.get_status()["phase"] == "exported"
 
 
+@pytest.mark.parametrize("delayed_name", ["predictions.tsv", "_predictions.json"])
+@pytest.mark.parametrize("has_stale_record", [False, True])
+def test_only_one_of_two_clusters_publishes(cluster, start_spotps, directory, tmp_path, monkeypatch,
+                                            delayed_name, has_stale_record):
+    with StorageServer() as storage:
+        use_storage(storage, monkeypatch, tmp_path)
+        if has_stale_record:  # Its predictions.tsv has been removed.
+            storage.put_object("/bucket/out/_predictions.json", b'{"job_id": "7", "settings": {}}')
+        clusters = [cluster, JobCluster(start_spotps, tmp_path / "second")]
+        arguments = [make_arguments(directory), make_arguments(directory)[:-1]]
+
+        def start_command(index):
+            return start_prediction(
+                clusters[index], [*arguments[index], "--work-directory", tmp_path / str(index)],
+                "s3://bucket/out")
+        barrier = RequestBarrier(lambda request: request.command == "PUT"
+                                 and request.path == f"/bucket/out/{delayed_name}")
+        storage.select_request_fault = barrier
+        commands = [start_command(0)]
+        clusters[0].start_worker()
+        barrier.wait_for_request()
+        storage.select_request_fault = lambda request: None
+        commands.append(start_command(1))
+        clusters[1].start_worker()
+        commands[1].wait_for_exit()
+        barrier.release_requests()
+        expected_statuses = [0, 1] if delayed_name == "predictions.tsv" else [1, 0]
+        assert [command.wait_for_exit() for command in commands] == expected_statuses
+        assert [start_command(index).wait_for_exit() for index in range(2)] == expected_statuses
+        is_equal = (storage.objects["/bucket/out/predictions.tsv"][0].decode()
+                    == run_spotps("predict", *arguments[expected_statuses.index(0)]).stdout)
+        assert is_equal
+
+
+def test_store_without_conditional_writes_gets_predictions(cluster, directory, tmp_path,
+                                                           monkeypatch):
+    with StorageServer() as storage:
+        use_storage(storage, monkeypatch, tmp_path)
+        storage.select_request_fault = lambda request: "reject_conditions"
+        command = start_prediction(cluster, make_arguments(directory), "s3://bucket/out")
+        cluster.start_worker()
+        command.wait_for_success()
+        assert storage.objects["/bucket/out/predictions.tsv"][0].count(b"\n") == ROW_COUNT
+
+
+def test_cancelled_job_leaves_the_parts_of_another_job(cluster, directory, tmp_path):
+    other_part = tmp_path / "out" / "_prediction-parts" / "job7-unit0-attempt1"
+    other_part.parent.mkdir(parents=True)
+    other_part.write_text("0.5\n")
+    command = start_prediction(cluster, make_arguments(directory), tmp_path / "out")
+    cluster.wait_for_phase("running")
+    own_part = other_part.with_name(f"job{cluster.get_status()['job_id']}-unit0-attempt1")
+    own_part.write_text("0.5\n")
+    cluster.start_command("cancel").wait_for_success()
+    assert command.wait_for_exit() != 0
+    assert other_part.exists() and not own_part.exists()
+
+
+def test_changed_url_without_a_version_publishes_nothing(cluster, directory, tmp_path, monkeypatch):
+    with StorageServer() as storage:
+        use_storage(storage, monkeypatch, tmp_path)
+        contents, output = (directory / "rows.csv").read_bytes(), tmp_path / "out"
+        storage.objects["/web/rows.csv"] = (contents, "")
+        arguments = make_arguments(directory, data=f"{storage.url}/web/rows.csv")
+        command = start_prediction(cluster, arguments, output)
+        cluster.wait_for_phase("running")
+        storage.objects["/web/rows.csv"] = (contents.replace(b",s1", b",s2"), "")
+        cluster.start_command("worker", "--stay", "--threads=1")
+        assert command.wait_for_exit() == 1 and "changed during the job" in command.read_log()
+        assert not (output / "predictions.tsv").exists()
+        # The first job's parts have the other rows.
+        storage.objects["/web/rows.csv"] = (contents, "")
+        start_prediction(cluster, arguments, output).wait_for_success()
+        check_output(output, arguments)
+
+
 def test_long_compressed_file_is_scored_from_its_copy(cluster, directory, tmp_path, monkeypatch):
     with StorageServer() as storage:
         use_storage(storage, monkeypatch, tmp_path)
