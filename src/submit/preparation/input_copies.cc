@@ -29,20 +29,34 @@ Status remove_copy(const std::filesystem::path& location) {
   return directory->remove_file(location.filename());
 }
 
+// What a copy must share with the one that the job has recorded, if any. A copy's footer cannot
+// tell the versions of its source apart.
+enum class CopyMatch { kNone, kSize, kVersion };
+
+bool matches_recorded_copy(const pb::InputFile& copy, const pb::InputFile& recorded_copy,
+                           CopyMatch match) {
+  if (match == CopyMatch::kNone || recorded_copy.location().empty()) return true;
+  return copy.byte_count() == recorded_copy.byte_count() &&
+         copy.end_position() == recorded_copy.end_position() &&
+         (match == CopyMatch::kSize || copy.version() == recorded_copy.version());
+}
+
 // Records the copies that exist at locate_file(index), and returns the indexes of the other files.
-std::vector<int> record_copies(absl::FunctionRef<std::string(int)> locate_file,
+std::vector<int> record_copies(absl::FunctionRef<std::string(int)> locate_file, CopyMatch match,
                                std::vector<int> indexes, pb::Manifest& manifest) {
+  std::vector<char> is_recorded(manifest.files_size(), false);
   const auto record_copy = [&](uint64_t task_index) {
     pb::InputFile& file = *manifest.mutable_files(indexes[task_index]);
     const std::string location = locate_file(indexes[task_index]);
     if (location.empty()) return Status();
     Result<pb::InputFile> copy = data::find_seekable_copy(file, location);
-    file.clear_seekable_copy();
-    if (copy.ok()) *file.mutable_seekable_copy() = *std::move(copy);
+    if (!copy.ok() || !matches_recorded_copy(*copy, file.seekable_copy(), match)) return Status();
+    *file.mutable_seekable_copy() = *std::move(copy);
+    is_recorded[indexes[task_index]] = true;
     return Status();
   };
   SPOTPS_CHECK(base::run_parallel_tasks(indexes.size(), base::kIoThreadCount, record_copy).ok());
-  std::erase_if(indexes, [&](int index) { return manifest.files(index).has_seekable_copy(); });
+  std::erase_if(indexes, [&](int index) { return is_recorded[index]; });
   return indexes;
 }
 
@@ -92,7 +106,9 @@ Result<bool> add_input_copies(const SubmitterOptions& options, pb::Workload& wor
     const std::string location = locate_recorded_copy(index);
     return location.starts_with(directory) ? location : locate_new_copy(index);
   };
-  if (auto missing = record_copies(locate_present_copy, indexes, manifest); !missing.empty()) {
+  std::vector<int> missing =
+      record_copies(locate_present_copy, CopyMatch::kVersion, indexes, manifest);
+  if (!missing.empty()) {
     const Status status = write_copies(options, directory, missing, manifest);
     RETURN_IF_ERROR(options.check_interrupt());
     if (!status.ok()) {
@@ -101,9 +117,11 @@ Result<bool> add_input_copies(const SubmitterOptions& options, pb::Workload& wor
           "over 10 s",
           status.message());
     }
-    missing = record_copies(locate_new_copy, missing, manifest);
+    // Without a conversion, a copy that was only moved or touched may be all that has the rows.
+    missing = record_copies(locate_new_copy, status.ok() ? CopyMatch::kNone : CopyMatch::kSize,
+                            missing, manifest);
     // An empty copy tells the readers that the file needs seek points.
-    for (const int index : record_copies(locate_recorded_copy, missing, manifest))
+    for (const int index : record_copies(locate_recorded_copy, CopyMatch::kSize, missing, manifest))
       manifest.mutable_files(index)->mutable_seekable_copy()->Clear();
   }
   workload.mutable_manifest()->Swap(&manifest);

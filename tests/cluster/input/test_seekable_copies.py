@@ -114,6 +114,26 @@ def test_resume_replaces_a_copy_that_has_the_rows_of_another_file(storage, clust
     check_counts(rows)
 
 
+@pytest.mark.parametrize("can_convert", [True, False])
+def test_resume_refuses_a_renamed_copy_of_an_earlier_version(storage, cluster, can_convert):
+    put_input(storage, compress_with_zstd)
+    cluster.abandon_job(*ARGUMENTS)
+    stale_copy = storage.objects.pop(*list_copies(storage))
+    cluster.start_command("cancel").wait_for_success()
+    text, rows = make_libsvm_text(55_000, 7)
+    storage.put_object(INPUT_PATH, compress_with_zstd(text))
+    cluster.abandon_job(*ARGUMENTS)
+    [path] = list_copies(storage)
+    storage.objects[path] = stale_copy
+    storage.select_request_fault = lambda request: (
+        "deny" if not can_convert and request.command == "PUT" and request.path == path else None)
+    submitter = cluster.start_submitter(*ARGUMENTS)
+    wait_until(lambda: "resuming job" in submitter.read_log())
+    cluster.start_worker()
+    submitter.wait_for_success()
+    check_counts(rows)
+
+
 def test_copy_of_an_earlier_version_of_a_file_is_never_read(storage, cluster):
     put_input(storage, compress_with_zstd)
     cluster.abandon_job(*ARGUMENTS)
