@@ -30,3 +30,7 @@ Shuffled order and `--damping` are not rebuilt either. Without a match `submit` 
 train the job again.
 
 **Cost:** that refusal now follows a planning.
+
+**Review** (a model's judgement, from reading `workload_recovery.cc` and the table above; the measurements were not repeated): no fix exists for lost conversions. The checksum is the only
+evidence of which rows the committed units had, and it covers times that are stored nowhere else. A plan that is accepted without it could apply rows twice or never.
+For uncompressed objects and shuffled order, a copy of the planner of 0.2.0 might reproduce the checksum. That is a feature, for jobs that can be trained again from their input.

@@ -15,3 +15,7 @@ are equal, and a job of 0.1.0 continues on its conversions. If those are lost to
 job's positions; the job then finishes only if no remaining unit needs that file.
 
 **Cost:** none.
+
+**Review** (a model's judgement, from reading `job_without_fingerprint.cc`): no fix exists that verifies the input. The job has the source's version only inside a hash, and no hash
+of its contents. With `--job-id`, the files could be paired with the lost conversions by order and checked by row count. That would be a feature that trusts the user: another day's
+files with equal row counts would pass. Restoring the modification times, or `cancel` and a new job, gives a right model.

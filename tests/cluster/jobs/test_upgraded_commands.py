@@ -103,6 +103,16 @@ def test_job_of_0_4_0_is_judged_on_its_copy_of_the_validation_rows(extract_job, 
     assert report["validation_example_count"] == 1000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/upgraded-job-pins-changed-validation.md")
+def test_job_of_0_4_0_without_its_copy_is_not_judged_on_other_rows(extract_job, tmp_path):
+    job = extract_job("0.4.0", "validation")
+    next(tmp_path.glob("out/**/validation-*.spotps")).unlink()
+    path = tmp_path / "held-out.svm"
+    path.write_text("".join(path.read_text().splitlines(keepends=True)[:500]))
+    assert job.start_train().wait_for_exit() != 0
+
+
 def test_job_of_0_4_0_compares_its_init_model_only_on_the_copied_rows(extract_job, tmp_path):
     """The job drops the column user, and its --validation has a malformed row."""
     job = extract_job("0.4.0", "dropped-column")
