@@ -1,8 +1,9 @@
 #include "submit/planning/aggregated_rows.h"
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <numeric>
@@ -35,32 +36,56 @@ uint64_t hash_features(const models::UnitExamples& examples, size_t row) {
   return hash;
 }
 
-// A count stands for many events, so the heaviest row's features also occur often with the other
-// label, and few rows are equal. A heavy importance weight stands for one event, which many steps
-// would overfit.
+// Over the rows that have the same features. The index is 1 for the positive label.
+struct LabelSums {
+  std::array<double, 2> weights = {};
+  std::array<size_t, 2> row_counts = {};
+
+  void add_row(float label, float weight) {
+    weights[0] += weight * (1 - label);
+    weights[1] += weight * label;
+    row_counts[label > 0.5] += weight > 0;
+  }
+};
+
+// A count stands for many events, so few rows are equal, and features with a high weight occur with
+// both labels. A heavy importance weight stands for one event, which many steps would overfit. Its
+// features may have the other label by chance, but not those of most heavy rows.
 bool has_dominant_count(const SampledRows& sample, float min_weight) {
   constexpr double kMinDominantShare = 1.0 / 256;
-  constexpr float kMinEventCount = 16;
+  constexpr double kMinEventCount = 16;
+  constexpr double kMinMixedShare = 0.4;
   const models::UnitExamples& examples = sample.examples;
   const auto weights = std::span(examples.weights).first(sample.input_row_count);
   const size_t heaviest_row = std::ranges::max_element(weights) - weights.begin();
-  if (weights[heaviest_row] <
-      kMinDominantShare * std::reduce(weights.begin(), weights.end(), 0.0)) {
-    return false;
-  }
-  const uint64_t heaviest_hash = hash_features(examples, heaviest_row);
-  absl::flat_hash_set<std::pair<uint64_t, float>> distinct_rows;
-  double positive_weight = 0;
-  double negative_weight = 0;
+  const double weight_sum = std::reduce(weights.begin(), weights.end(), 0.0);
+  if (weights[heaviest_row] < kMinDominantShare * weight_sum) return false;
+  absl::flat_hash_map<uint64_t, LabelSums> groups;
+  LabelSums totals;
   for (size_t row = 0; row < weights.size(); ++row) {
-    const uint64_t hash = hash_features(examples, row);
-    distinct_rows.emplace(hash, examples.labels[row]);
-    if (hash != heaviest_hash) continue;
-    positive_weight += weights[row] * examples.labels[row];
-    negative_weight += weights[row] * (1 - examples.labels[row]);
+    groups[hash_features(examples, row)].add_row(examples.labels[row], weights[row]);
+    totals.add_row(examples.labels[row], weights[row]);
   }
-  return std::min(positive_weight, negative_weight) >= kMinEventCount * min_weight &&
-         2 * distinct_rows.size() > weights.size();
+  const double min_event_weight = kMinEventCount * min_weight;
+  const LabelSums& heaviest = groups.at(hash_features(examples, heaviest_row));
+  for (const size_t label : {0, 1}) {
+    const auto row_count = static_cast<double>(std::max<size_t>(heaviest.row_counts[label], 1));
+    if (heaviest.weights[label] < min_event_weight * row_count) return false;
+  }
+  const double minority_share = std::ranges::min(totals.weights) / weight_sum;
+  size_t distinct_row_count = 0;
+  double heavy_count = 0;  // Of the groups whose mean row would have kMinEventCount of each label.
+  double mixed_count = 0;  // Of those that have both labels.
+  for (const auto& [hash, sums] : groups) {
+    distinct_row_count += size_t{sums.row_counts[0] > 0} + size_t{sums.row_counts[1] > 0};
+    const auto row_count = static_cast<double>(sums.row_counts[0] + sums.row_counts[1]);
+    if ((sums.weights[0] + sums.weights[1]) * minority_share <= min_event_weight * row_count)
+      continue;
+    ++heavy_count;
+    mixed_count += std::ranges::min(sums.weights) > 0;
+  }
+  return mixed_count >= kMinMixedShare * heavy_count &&
+         2 * distinct_row_count > totals.row_counts[0] + totals.row_counts[1];
 }
 
 // Appends the shuffled copies of the rows [begin, end) to copies.

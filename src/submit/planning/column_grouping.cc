@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <vector>
@@ -102,12 +103,13 @@ bool validates_several_groups(const FieldValues& values, const FieldValues& vali
   return known_count - max_count > kMinFraction * static_cast<double>(validation_values.size());
 }
 
-// The groups of a date and of a country look alike, so the column's type or name must tell.
+// The groups of a date and of a country look alike, so the column's type or name must tell. A
+// version marks a period too.
 bool is_time_column(const data::Column& column) {
-  constexpr std::string_view kTimeWords[] = {"date",   "datetime", "day",  "dayofweek", "dow",
-                                             "ds",     "dt",       "hh",   "hour",      "hr",
-                                             "minute", "month",    "time", "timestamp", "ts",
-                                             "week",   "weekday",  "year", "ymd",       "yyyymmdd"};
+  constexpr std::string_view kTimeWords[] = {
+      "release", "version", "date",    "datetime", "day",    "dayofweek", "dow",  "ds",
+      "dt",      "hh",      "hour",    "hr",       "minute", "month",     "time", "timestamp",
+      "ts",      "week",    "weekday", "year",     "ymd",    "yyyymmdd"};
   std::vector<std::string> words(1);
   char previous = 0;
   for (const char character : column.name) {
@@ -119,6 +121,46 @@ bool is_time_column(const data::Column& column) {
     previous = character;
   }
   return column.has_times || std::ranges::find_first_of(words, kTimeWords) != words.end();
+}
+
+// Returns whether the column's values rise from most probes to the next, and never fall. Input that
+// is sorted by a date and then by another column has too few dates for that.
+bool has_rising_values(pb::Manifest manifest, const std::string& column_name) {
+  manifest.mutable_schema()->clear_kept_columns();
+  manifest.mutable_schema()->add_kept_columns(column_name);
+  std::vector<std::string> texts;
+  const auto add_batch = [&](const data::ExampleBatch& batch) {
+    texts.insert(texts.end(), batch.kept_texts.begin(), batch.kept_texts.end());
+  };
+  // A converted file lacks an ignored column, which is no error of the job.
+  if (!models::read_probes(manifest, kProbeCount, 2, add_batch).ok()) return false;
+  // Adjacent rows of a log may be out of order.
+  const size_t stride = std::max<size_t>(texts.size() / (kProbeCount / 2), 1);
+  const auto is_less = [](const std::string& first, const std::string& second) {
+    double first_number = 0;
+    double second_number = 0;
+    return absl::SimpleAtod(first, &first_number) && absl::SimpleAtod(second, &second_number)
+               ? first_number < second_number
+               : first < second;
+  };
+  size_t rise_count = 0;
+  for (size_t index = stride; index < texts.size(); index += stride) {
+    if (is_less(texts[index], texts[index - stride])) return false;
+    rise_count += is_less(texts[index - stride], texts[index]);
+  }
+  return 2 * rise_count * stride > texts.size();
+}
+
+// The timestamp may be an ignored or a real column, and has no groups.
+bool is_sorted_by_timestamp(const pb::Manifest& manifest) {
+  const pb::InputSchema& schema = manifest.schema();
+  std::vector<data::Column> columns = data::make_feature_columns(schema);
+  for (const auto* names : {&schema.ignored_columns(), &schema.unused_columns()}) {
+    for (const std::string& name : *names) columns.push_back({.name = name});
+  }
+  return std::ranges::any_of(columns, [&](const data::Column& column) {
+    return is_time_column(column) && has_rising_values(manifest, column.name);
+  });
 }
 
 }  // namespace
@@ -152,7 +194,8 @@ Result<bool> is_grouped_by_column(const pb::Manifest& manifest,
              return follows_time(fields[field], fields[time_field]);
            });
   });
-  if (grouped_fields.empty() || !validation) return !grouped_fields.empty();
+  if (grouped_fields.empty()) return false;
+  if (!validation) return !is_sorted_by_timestamp(manifest);
   const Result<std::vector<FieldValues>> validation_fields = sample_fields(*validation, network);
   RETURN_IF_ERROR(name_option("--validation", validation_fields.status()));
   return std::ranges::any_of(grouped_fields, [&](uint32_t field) {

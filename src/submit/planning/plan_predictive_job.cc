@@ -87,7 +87,8 @@ void plan_value_ranges(const JobOptions& options, const SampledRows& sample, pb:
   }
   if (!keys.empty()) {
     spdlog::warn(
-        "{} real features were tiny in --init-model and have grown, so they are trained "
+        "{} real features were tiny in --init-model and have grown, or had only outliers, so they "
+        "are trained "
         "anew; the first has the key {}",
         keys.size(), keys.front());
   }

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxListedKeyCount = 4096;  // Bounds the JobSpec, with the number of columns.
 constexpr uint32_t kMinValueCount = 32;      // Fewer nonzero values say little about a range.
 constexpr float kMaxGrowth = 4;              // From one warm start to the next.
+// A sparse column's limit that exceeds the measured one by this factor came from outliers.
+constexpr float kMinOutlierLimitRatio = 100;
 // A feature with a lower limit is tiny: only its listed magnitude can scale it up.
 constexpr float kMinOrdinaryLimit = 1e-3;
 
@@ -149,6 +151,13 @@ std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
     if (is_new && !column_keys.contains(range.key()) && ++listed_count > kMaxListedKeyCount)
       continue;
     const float former_limit = get_limit(former.min_value, former.max_value);
+    const bool has_grown =
+        former_limit < kMinOrdinaryLimit && range.magnitude() > kMaxGrowth * former_limit;
+    // The key's accumulators and its scale fit those outliers, so it would not learn.
+    const float limit =
+        std::max(get_limit(range.min_value(), range.max_value()), ranges.unlisted_limit());
+    const bool had_only_outliers =
+        !was_listed && !is_new && former_limit > kMinOutlierLimitRatio * limit;
     if (range.magnitude() == 0) {
       // A few values extend no measured range. They replace the shared limit, unless that is tiny,
       // and so are the column's weights huge.
@@ -157,7 +166,7 @@ std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
       set_limit(std::clamp(range.max_value(), former_limit,
                            is_bounded ? kMaxGrowth * former_limit : HUGE_VALF),
                 range);
-    } else if (former_limit < kMinOrdinaryLimit && range.magnitude() > kMaxGrowth * former_limit) {
+    } else if (has_grown || had_only_outliers) {
       reset_keys.push_back(range.key());
     } else if (was_listed) {
       range.set_min_value(std::min(range.min_value(), former.min_value));

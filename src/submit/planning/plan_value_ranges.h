@@ -14,7 +14,7 @@ namespace spotps::submit {
 pb::ValueRanges measure_value_ranges(const SampledRows& sample, const pb::InputSchema& schema = {});
 
 // Extends ranges by those of the warm-start model. Returns, in ascending order, the keys whose
-// values were tiny and have grown far, so that their huge weights do not apply.
+// values were tiny and have grown far, or were a few outliers, so that their weights do not apply.
 std::vector<uint64_t> merge_value_ranges(const pb::ValueRanges& initial_ranges,
                                          pb::ValueRanges& ranges,
                                          const pb::InputSchema& schema = {});

@@ -95,6 +95,8 @@ DATES = np.array([f"2027-01-0{day}" for day in range(1, 7)])
     ({"period": DATES[SIXTHS]}, None, "time"),
     ({"eventHour": SIXTHS}, slice(None, None, 3), "time"),
     ({"hour": ROW_INDEXES // 250, "version": ROW_INDEXES // 3100}, None, "time"),
+    ({"hour": ROW_INDEXES // 250, "host": ROW_INDEXES // 3100}, None, "time"),
+    ({"app_version": ROW_INDEXES // 3100}, None, "time"),
     ({"batch": SIXTHS}, slice(-500, None), "time"),
     ({"request": ROW_INDEXES // 40}, None, "time")])
 def test_only_groups_other_than_times_are_shuffled(tmp_path, columns, validation_rows,
@@ -105,6 +107,36 @@ def test_only_groups_other_than_times_are_shuffled(tmp_path, columns, validation
             draw_clicks(6000, 2, (5, 8)) | columns, validation_rows))]
     job = train_network(tmp_path, "out", draw_clicks(6000, 1, (5, 8)) | columns, *arguments)
     assert job.read_report()["input_order"] == expected_order
+
+
+@pytest.mark.parametrize("option", ["--ignore-columns=ts", "--real-columns=ts"])
+@pytest.mark.parametrize("times, expected_order", [
+    (7000 + ROW_INDEXES + ROW_INDEXES % 3 * 5, "time"), (ROW_INDEXES % 1000, "shuffle"),
+    (ROW_INDEXES // 3000, "shuffle")])
+def test_groups_keep_their_order_if_a_timestamp_rises(tmp_path, option, times, expected_order):
+    rows = draw_clicks(6000, 1, (5, 8)) | {"host": SIXTHS, "ts": times}
+    job = train_network(tmp_path, "out", rows, option)
+    assert job.read_report()["input_order"] == expected_order
+
+
+@pytest.mark.parametrize("model", ["dcn", "lr"])
+def test_column_whose_first_value_was_an_outlier_is_learnt(tmp_path, model):
+    def draw_rows(seed):
+        values = np.random.default_rng(seed + 100).lognormal(0, 0.7, 20_000)
+        return draw_clicks(20_000, seed, (5, 8), bias=1.5 * np.log(values) - 2) | {"x": values}
+
+    def train_night(name, rows, *arguments):
+        if model == "dcn":
+            return train_network(tmp_path, name, rows, *arguments)
+        return FinishedJob(tmp_path / name, *arguments,
+                           "--data", write_csv(tmp_path / f"{name}.csv", rows))
+
+    job = train_night("empty", draw_rows(1) | {"x": [""] * 20_000}, "--real-columns=x")
+    for name, rows in [("outlier", draw_rows(2) | {"x": [999_999_999] + [""] * 19_999}),
+                       ("filled", draw_rows(3))]:
+        job = train_night(name, rows, "--init-model", job.model_directory)
+    cold = train_night("cold", draw_rows(3), "--real-columns=x")
+    assert measure_loss(job, draw_rows(4)) < 1.03 * measure_loss(cold, draw_rows(4))
 
 
 @pytest.mark.parametrize("first_cell, unit", [("", 1e-6), (0, 1e8)])

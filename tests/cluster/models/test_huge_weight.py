@@ -63,6 +63,28 @@ def test_report_counts_the_rows_of_an_aggregated_log_and_not_their_copies(tmp_pa
     assert job.read_report()["example_count"] == len(labels)
 
 
+@pytest.mark.parametrize("weight_kind, max_loss_ratio", [("log-normal", 1.08), ("outlier", 1.002)])
+def test_importance_weights_of_repeated_rows_are_not_counts(tmp_path, weight_kind, max_loss_ratio):
+    """The heaviest row's features occur 60 times, with both labels."""
+    rows = draw_clicks(20_000, 1, (50, 200, 20))
+    for name in ("c0", "c1", "c2"):
+        rows[name][:60] = 0
+    rows["label"][:60] = np.arange(60) % 2
+    weights = np.ones(20_000)
+    if weight_kind == "log-normal":
+        weights = np.random.default_rng(2).lognormal(0, 2, 20_000)
+    weights[0] = 10_000
+    job = FinishedJob(tmp_path / "out", "--weight-column=w",
+                      "--data", write_csv(tmp_path / "data.csv", rows | {"w": weights}))
+    unweighted_job = FinishedJob(tmp_path / "unweighted", "--ignore-columns=w",
+                                 "--data", tmp_path / "data.csv")
+    held_out = draw_clicks(30_000, 9, (50, 200, 20))
+    path = write_csv(tmp_path / "held-out.csv", held_out)
+    loss, unweighted_loss = (compute_log_loss(trained.predict_rows(path), held_out["label"])
+                             for trained in (job, unweighted_job))
+    assert loss < max_loss_ratio * unweighted_loss
+
+
 def write_heavy_rows(path):
     """0.1% of the rows have 91% of the weight."""
     weights = np.where(np.arange(60_000) % 1000 == 500, 10_000, 1)
