@@ -158,6 +158,7 @@ class EtcdStore final : public KeyValueStore {
   void execute_transaction(Transaction transaction,
                            absl::AnyInvocable<void(Result<TransactionResult>)> done) override {
     const bool is_provisional = transaction.is_provisional;
+    for (const KeyValue& put : transaction.puts) history_bytes_ += put.value.size();
     run_request(
         [this, is_provisional, request = encode_transaction(std::move(transaction))](
             DurableClient& client) mutable -> Result<TransactionResult> {
@@ -211,11 +212,14 @@ class EtcdStore final : public KeyValueStore {
   }
 
   void compact() override {
-    if (marked_revision_ == 0) {
+    const bool is_history_full = history_bytes_ > options_.max_history_bytes;
+    if (marked_revision_ == 0 || is_history_full) {
       marked_revision_ = last_revision_;
+      marked_bytes_ = history_bytes_;
       mark_time_ = executor_.now();
     }
-    if (executor_.now() - mark_time_ < options_.history_retention) return;
+    if (!is_history_full && executor_.now() - mark_time_ < options_.history_retention) return;
+    history_bytes_ -= marked_bytes_;
     etcd_pb::CompactionRequest request;
     request.set_revision(std::exchange(marked_revision_, 0));
     // Revisions restart after a recovery, so a lower one is compacted too.
@@ -261,6 +265,8 @@ class EtcdStore final : public KeyValueStore {
   std::atomic<int64_t> last_revision_ = 0;
   int64_t marked_revision_ = 0;  // Compacted once history_retention has passed; 0 if none.
   base::TimePoint mark_time_;
+  uint64_t history_bytes_ = 0;  // Of the values that were sent since compacted_revision_.
+  uint64_t marked_bytes_ = 0;   // history_bytes_ at mark_time_.
   int64_t compacted_revision_ = 0;
 };
 

@@ -24,6 +24,9 @@ struct EtcdStoreOptions {
   std::function<void()> on_damaged_read;
   // Compaction, which is global to the cluster, keeps the revisions that are younger than this.
   base::Duration history_retention{0};
+  // Compaction ignores history_retention once this store has written more since the last compacted
+  // revision. Beyond its quota, 2 GiB by default, etcd refuses the writes of all its clients.
+  uint64_t max_history_bytes = uint64_t{512} << 20;
   std::stop_token stop_token;  // A stop request fails all requests at once.
 };
 

@@ -165,6 +165,40 @@ TEST_F(EtcdTest, TransactionsAreConditionalAndBinarySafe) {
   EXPECT_EQ(read_range({"log/", "log0"}, 9).size(), 1);
 }
 
+TEST_F(EtcdTest, HistoryIsCompactedBeforeItsRetentionEndsOnlyIfItIsTooLarge) {
+  constexpr size_t kMaxHistoryBytes = 100'000;
+  store_ = make_etcd_store(
+      {.endpoints = {endpoint_}, .history_retention = 1h, .max_history_bytes = kMaxHistoryBytes},
+      loop_);
+  // Returns the revision that precedes the write.
+  const auto write_and_compact = [this](size_t byte_count) {
+    int64_t revision = 0;
+    call_until_ok([&](EtcdClient& client) -> Status {
+      ASSIGN_OR_RETURN(const auto response, client.read_range(make_records_request()));
+      revision = response.header().revision();
+      return {};
+    });
+    execute_transaction({{"absent", ""}, {{"x", std::string(byte_count, 'a')}}});
+    store_->compact();
+    execute_transaction({{"absent", ""}, {{"y", "1"}}});
+    return revision;
+  };
+  const auto expect_compaction = [this](int64_t revision, bool is_expected) {
+    etcd_pb::RangeRequest request = make_records_request();
+    request.set_revision(revision);
+    call_until_ok([&](EtcdClient& client) -> Status {
+      const Status status = client.read_range(request).status();
+      if (is_expected ? status.message().find("compacted") != std::string::npos : status.ok())
+        return {};
+      return make_error(ErrorCode::kUnavailable, "the read of revision {} returns \"{}\"", revision,
+                        status.message());
+    });
+  };
+  expect_compaction(write_and_compact(1), false);
+  expect_compaction(write_and_compact(kMaxHistoryBytes), true);
+  expect_compaction(write_and_compact(1), false);
+}
+
 TEST_F(EtcdTest, ClusterWithTooFewVotersIsNotWritten) {
   auto first_store = std::exchange(
       store_, make_etcd_store({.endpoints = {endpoint_}, .supervised_member_count = 2}, loop_));
