@@ -96,11 +96,25 @@ Result<std::set<std::string>> read_spark_log(const std::string& log_directory,
   return committed_names;
 }
 
+// A log that may not be listed shows only batch 0, so the later batches are looked up by name.
+Result<std::vector<std::string>> list_spark_log(const std::string& log_directory,
+                                                MarkerLookup& markers) {
+  ASSIGN_OR_RETURN(auto names, markers.list_names(log_directory, "", {"0"}));
+  if (names != std::vector<std::string>{"0"}) return names;
+  for (uint64_t batch = 1;; ++batch) {
+    const std::string name = std::to_string(batch);
+    ASSIGN_OR_RETURN(const auto batch_names,
+                     markers.list_names(log_directory, name, {name, name + ".compact"}));
+    if (batch_names.empty()) return names;
+    names.insert(names.end(), batch_names.begin(), batch_names.end());
+  }
+}
+
 // A failed micro-batch leaves its files, and its repetition writes their rows under new names.
 Status check_spark_commits(const std::string& root, const FileNames& names_by_directory,
                            MarkerLookup& markers) {
   const std::string log_directory = root + kSparkLogDirectory;
-  ASSIGN_OR_RETURN(const auto log_names, markers.list_names(log_directory, "", {"0"}));
+  ASSIGN_OR_RETURN(const auto log_names, list_spark_log(log_directory, markers));
   if (log_names.empty()) return {};
   ASSIGN_OR_RETURN(const auto committed_names, read_spark_log(log_directory, log_names));
   for (auto entry = names_by_directory.lower_bound(root);

@@ -114,3 +114,18 @@ def test_a_file_that_a_spark_stream_has_not_committed_is_refused(write_files, tm
     write_files({"stream/day=1/part-c": ROW})
     for location in [f"{root}/stream", f"{root}/stream/day=1/"]:
         assert f"has not committed {root}/stream/day=1/part-c" in run_convert(tmp_path, location)
+
+
+def test_a_spark_log_that_may_not_be_listed_is_read_by_name(storage, tmp_path):
+    lines = [json.dumps({"path": f"s3a://bucket/stream/day=1/part-{batch}"}) for batch in range(4)]
+    for batch, name in enumerate(["0", "1", "2.compact", "3"]):
+        entries = lines[:batch + 1] if name.endswith(".compact") else [lines[batch]]
+        storage.put_object(f"/bucket/stream/_spark_metadata/{name}",
+                           "\n".join(["v1", *entries]).encode())
+        storage.put_object(f"/bucket/stream/day=1/part-{batch}", ROW.encode())
+    storage.select_request_fault = lambda request: \
+        "deny" if "list-type" in request.path and "day" not in request.path else None
+    assert "wrote 4 rows" in run_convert(tmp_path, "s3://bucket/stream/day=1/")
+    storage.put_object("/bucket/stream/day=1/part-4", ROW.encode())
+    assert "has not committed s3://bucket/stream/day=1/part-4" in run_convert(
+        tmp_path, "s3://bucket/stream/day=1/")
