@@ -10,7 +10,7 @@ the model's schema, and a converted file's stored options counted as the command
 | The converted file has | Training | Scoring |
 |---|---|---|
 | Another label | Refused | Refused, unless labels are ignored |
-| Another weight column, or none | Refused | Refused, unless its text had no such column, or the column is new to an unweighted model |
+| Another weight column, or none | Refused | Refused, unless its text had no such column, `--ignore-columns` named it, or the column is new to an unweighted model |
 | No value of a required feature or cross | Refused | Refused |
 | A further feature or cross | Refused | Skipped, if the model may have rows for it |
 

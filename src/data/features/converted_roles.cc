@@ -48,8 +48,12 @@ Status check_weight_name(const pb::InputSchema& binary_schema,
   if (get_ignored_names(expected_schema).contains(expected)) expected.clear();
   if (equals_ignoring_case(actual, expected)) return {};
   // Scored rows may lack the model's weight column, or have one that is new to a model without.
-  if (is_scoring && actual.empty() && !get_recorded_names(binary_schema).contains(expected))
+  // `convert --model` takes text without that column only if --ignore-columns names it.
+  if (is_scoring && actual.empty() &&
+      (!get_recorded_names(binary_schema).contains(expected) ||
+       NameSet(binary_schema.ignored_columns()).contains(expected))) {
     return {};
+  }
   if (is_scoring && expected.empty() && !expected_schema.is_declared() &&
       !get_recorded_names(expected_schema).contains(actual)) {
     return {};

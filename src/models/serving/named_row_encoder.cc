@@ -1,6 +1,7 @@
 #include "models/serving/named_row_encoder.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 
 #include <array>
 #include <charconv>
@@ -129,11 +130,9 @@ bool is_struct_member(std::string_view column_name, std::string_view struct_name
 }
 
 // Without a list separator, a single text may be one element of a stored list, or several. A model
-// of release 0.4.0, which has element_hashes, keeps reading it as one. A separator that no
-// element of a text list had is never part of a new one.
+// of release 0.4.0, which has element_hashes, keeps reading it as one.
 pb::InputSchema forbid_contained_separators(pb::InputSchema schema) {
   for (pb::ColumnProfile& profile : *schema.mutable_profiles()) {
-    profile.mutable_unused_separators()->append(profile.absent_separators());
     if (profile.element_hashes().empty() && schema.list_separator().empty()) {
       profile.mutable_unused_separators()->append(profile.contained_separators());
     }
@@ -154,6 +153,12 @@ NamedRowEncoder::NamedRowEncoder(const pb::InputSchema& schema,
     unused_names_.insert(name);
   unused_names_.insert_all(schema.unused_columns());
   unused_names_.insert_all(schema.further_label_columns());
+  absent_separators_.resize(encoder_.get_columns().size());
+  for (const pb::ColumnProfile& profile : schema.profiles()) {
+    if (const std::optional<size_t> index = encoder_.find_column(profile.name()))
+      absent_separators_[*index] = profile.absent_separators();
+  }
+  list_separator_ = data::get_list_separator(schema);
   const bool has_criteo_names = format_ == pb::FORMAT_CRITEO && !schema.feature_columns().empty();
   if (has_criteo_names) {
     column_names_.assign(schema.feature_columns().begin(), schema.feature_columns().end());
@@ -214,6 +219,26 @@ bool NamedRowEncoder::has_feature(size_t column_index, const data::Cell& value) 
          has_key_(features.front().key);
 }
 
+// Text with a separator that no training element had is one new element, or a joined list. Both
+// give the same prediction unless the model has one of the parts.
+Status NamedRowEncoder::check_is_not_joined_list(size_t column_index,
+                                                 const data::Cell& value) const {
+  const auto* const text = std::get_if<std::string_view>(&value);
+  if (text == nullptr) return {};
+  const data::Column& column = encoder_.get_columns()[column_index];
+  for (const char separator : absent_separators_[column_index]) {
+    if (text->find(separator) == text->npos || has_feature(column_index, value)) continue;
+    const absl::string_view joined_text(text->data(), text->size());
+    for (const absl::string_view part : absl::StrSplit(joined_text, separator)) {
+      if (!has_feature(column_index, data::trim_blanks({part.data(), part.size()}))) continue;
+      data::Column split_column = column;
+      split_column.unused_separators = separator;
+      return data::check_list_text(split_column, *text, list_separator_);
+    }
+  }
+  return {};
+}
+
 // Returns a text of value whose key the model has, if it lacks that of value.
 std::optional<std::string> NamedRowEncoder::find_known_spelling(size_t column_index,
                                                                 const Cell& cell,
@@ -260,6 +285,7 @@ Status NamedRowEncoder::add_column_cell(size_t column_index, const Cell& cell,
     RETURN_IF_ERROR(encoder_.encode_element(column_index, convert_value(element), features_));
   }
   const data::Cell value = convert_value(cell.value);
+  RETURN_IF_ERROR(check_is_not_joined_list(column_index, value));
   Status status = encoder_.encode_cell(column_index, value, features_);
   // Text that may be a joined list is one element if the model was trained on that element.
   if (!status.ok() && !column.unused_separators.empty() &&

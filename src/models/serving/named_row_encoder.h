@@ -37,6 +37,7 @@ class NamedRowEncoder {
 
   const ResolvedName& resolve_name(size_t cell_index, std::string_view name);
   bool has_feature(size_t column_index, const data::Cell& value) const;
+  Status check_is_not_joined_list(size_t column_index, const data::Cell& value) const;
   std::optional<std::string> find_known_spelling(size_t column_index, const Cell& cell,
                                                  const data::Cell& value) const;
   Status add_column_cell(size_t column_index, const Cell& cell, data::BatchBuilder& builder);
@@ -45,6 +46,8 @@ class NamedRowEncoder {
   data::FeatureEncoder encoder_;
   std::vector<data::Feature> features_;  // Of one cell.
   std::vector<std::string> column_names_;
+  std::vector<std::string> absent_separators_;  // By column index; see ColumnProfile.
+  char list_separator_ = 0;
   pb::InputFormat format_;
   bool is_version_0_csv_;
   std::function<bool(uint64_t)> has_key_;

@@ -70,6 +70,16 @@ def test_list_with_another_separator_is_refused(tmp_path, is_declared):
     train_model(tmp_path / "third", path, "--init-model", model, *options)
 
 
+def test_predictor_accepts_a_new_element_whose_parts_are_unknown(tmp_path):
+    predictor = spotps.Predictor(train_model(
+        tmp_path / "out", write_cells(tmp_path / "1", ["a|b", "c|d"]), "--list-columns=value"))
+    for cell in ["video games", "Washington, D.C."]:
+        assert predictor.predict([{"value": cell}]) == predictor.predict([{"value": [cell]}])
+    for cell in ["video a", "video games, a", "a;video games"]:
+        with pytest.raises(ValueError, match="expected a list"):
+            predictor.predict([{"value": cell}])
+
+
 def test_schema_removes_the_list_separator_of_the_model(tmp_path):
     path = write_cells(tmp_path / "1", ["a;b", "c;d"])
     model = train_model(tmp_path / "first", path,

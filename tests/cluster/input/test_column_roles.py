@@ -204,6 +204,17 @@ def test_scored_rows_may_lack_the_weight_column_of_the_model(tmp_path, model):
     assert evaluate_loss(model, path, "--schema", write_schema(tmp_path, SCHEMA)) == expected_loss
 
 
+def test_file_that_is_converted_without_the_weight_column_is_scored_unweighted(tmp_path, model):
+    path = write_rows(tmp_path / "held-out.csv", "w")
+    converted = convert_rows(path, "--model", model, "--ignore-columns=w")
+    assert evaluate_loss(model, converted) == pytest.approx(evaluate_loss(model, path))
+    assert "unweighted" in run_spotps("evaluate", "--model", model, "--data", converted).stdout
+    # The weights depend on the label, so the gate rejects the model on unweighted rows.
+    result = run_train(tmp_path / "out", "--data", write_rows(tmp_path / "rows.csv"),
+                       "--init-model", model, "--validation", converted, check=False)
+    assert "the validation is unweighted" in result.stderr
+
+
 def test_empty_validation_row_does_not_block_a_dropped_column(tmp_path, model):
     path = write_rows(tmp_path / "rows.csv")
     lines = path.read_text().splitlines(keepends=True)
