@@ -311,6 +311,14 @@ TEST_F(ThreeZonePartitionTest, AZoneThatOnlyItsOwnWorkersReachIsEvicted) {
   expect_steady_rate(0.9);
 }
 
+TEST_F(ThreeZonePartitionTest, AZoneThatAThirdOfTheWorkersReachIsEvicted) {
+  cut_links(list_workers(4, 12), list_servers({1, 4}));
+  measure_throughput(4s);
+  EXPECT_EQ(list_servers_without_replicas(), list_servers({1, 4}));
+  measure_throughput(4s);
+  expect_steady_rate(0.9);
+}
+
 TEST_F(ThreeZonePartitionTest, AZoneThatOnlyAFewWorkersCannotReachKeepsItsReplicas) {
   cut_links(list_workers(0, 3), list_servers({1, 4}));
   measure_throughput(5s);

@@ -15,6 +15,9 @@ namespace {
 constexpr double kMinEvictionGain = 1.1;
 // The workers on all sides of a partition report within this time of each other.
 constexpr base::Duration kEvictionDelay = 2 * rpc::kWorkerHeartbeatInterval;
+// At the start and the end of an outage of all links, a worker's connections fail and recover up to
+// this far apart, so its report resembles a partition.
+constexpr base::Duration kOutageTransitionTime = rpc::kMaxTimeoutExtension;
 // Bounds the search if many workers report different sets.
 constexpr size_t kMaxReportedCandidateCount = 16;
 
@@ -99,6 +102,18 @@ Candidate evaluate_candidate(const pb::ShardMap& map, const std::vector<bool>& i
   return candidate;
 }
 
+// Returns whether most workers reach no server.
+bool is_outage(const std::vector<bool>& is_lost, std::span<const ServerSet> unreachable_sets) {
+  ServerSet live_ids;
+  for (protocol::ServerId server_id = 0; server_id < is_lost.size(); ++server_id) {
+    if (!is_lost[server_id]) live_ids.insert(server_id);
+  }
+  const auto isolated_count = std::ranges::count_if(unreachable_sets, [&](const ServerSet& ids) {
+    return !ids.empty() && std::ranges::includes(ids, live_ids);
+  });
+  return 2 * isolated_count > std::ssize(unreachable_sets);
+}
+
 }  // namespace
 
 void ReachabilityPolicy::update(const pb::ShardMap& map, const std::vector<bool>& is_lost,
@@ -129,9 +144,12 @@ void ReachabilityPolicy::update(const pb::ShardMap& map, const std::vector<bool>
       !evictions.empty() ||
       (baseline.score == 0 && !std::ranges::all_of(unreachable_sets, &ServerSet::empty));
   excluded_ids_ = std::move(baseline.excluded_ids);
+  if (is_outage(is_lost, unreachable_sets)) transition_end_time_ = now + kOutageTransitionTime;
   if (evictions.empty()) return eviction_wait_start_time_.reset();
   if (!eviction_wait_start_time_) eviction_wait_start_time_ = now;
-  if (now - *eviction_wait_start_time_ < kEvictionDelay) return;
+  base::Duration delay = kEvictionDelay;
+  if (*eviction_wait_start_time_ < transition_end_time_) delay += kOutageTransitionTime;
+  if (now - *eviction_wait_start_time_ < delay) return;
   eviction_wait_start_time_.reset();
   excluded_ids_ = std::ranges::max(evictions, {}, [](const Candidate& candidate) {
                     return std::tuple(candidate.has_all_shards, candidate.score,

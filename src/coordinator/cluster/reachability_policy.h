@@ -35,6 +35,8 @@ class ReachabilityPolicy {
   bool has_unresolved_partition_ = false;
   // Since when an eviction has been worthwhile, without an interruption.
   std::optional<base::TimePoint> eviction_wait_start_time_;
+  // Until when the reports may still show the last outage of all links.
+  base::TimePoint transition_end_time_;
 };
 
 }  // namespace spotps::coordinator

@@ -74,6 +74,19 @@ TEST_F(ReachabilityPolicyTest, ChangesSidesOnlyForALargeGain) {
   EXPECT_EQ(run_for(100ms, {{38, {}}}), ServerSet());
 }
 
+TEST_F(ReachabilityPolicyTest, AnOutageOfAllLinksEvictsNoServer) {
+  const ServerSet all_ids = {0, 1, 2, 3, 4, 5};
+  EXPECT_EQ(run_for(4s, {{11, all_ids}, {1, {0, 1, 3, 4}}}), ServerSet());
+  EXPECT_EQ(run_for(2s, {{12, all_ids}}), ServerSet());
+  EXPECT_EQ(run_for(4s, {{8, {0}}, {4, {}}}), ServerSet());
+  EXPECT_EQ(run_for(5s, {{12, {}}}), ServerSet());
+  EXPECT_EQ(run_for(1100ms, {{12, {0}}}), ServerSet({0}));
+}
+
+TEST_F(ReachabilityPolicyTest, IsolatedWorkersOnlyDelayAnEviction) {
+  EXPECT_EQ(run_for(5100ms, {{8, {0, 1, 2, 3, 4, 5}}, {4, {0, 3}}}), ServerSet({0, 3}));
+}
+
 TEST_F(ReachabilityPolicyTest, LostServersDoNotRemain) {
   is_lost = {false, false, false, true, true, true};
   EXPECT_EQ(run_for(2s, {{12, {0, 1}}}), ServerSet());
