@@ -353,8 +353,12 @@ Status pin_source_files(const SubmitterOptions& options, pb::Workload workload, 
   }
   const auto pin_file = [&](uint64_t index) -> Status {
     pb::InputFile& file = *manifest.mutable_files(static_cast<int>(index));
-    // A converted file is in --output already, unless that is a bucket.
-    if (file.is_converted() && !object_store::is_url(copy.directory())) return {};
+    // A converted file is in --output already, unless that is a bucket or the job has moved.
+    if (file.is_converted() && !object_store::is_url(copy.directory()) &&
+        is_same_directory(std::filesystem::path(file.location()).parent_path(),
+                          get_validation_scratch_directory(options))) {
+      return {};
+    }
     const Status status = attach_source_copy(
         options, copy.directory(), get_source_copy_name(spec, static_cast<int>(index)), file);
     // The workers may already have scored the file, and otherwise pause the job.

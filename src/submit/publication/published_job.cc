@@ -39,7 +39,9 @@ Status finish_job_if_sealed(const SubmitterOptions& options, const pb::ModelMeta
   const bool is_sealed = job.phase() == pb::PHASE_SEALED;
   const bool is_published = job_id == metadata.job_id();
   if (!protocol::is_unfinished(job.phase())) return {};
-  if (!is_published && !(is_sealed && is_duplicate_job(options, job.spec(), metadata))) return {};
+  // A restored job pauses if the publication removes its snapshot before the load.
+  const bool is_stopped = is_sealed || job.phase() == pb::PHASE_PAUSED;
+  if (!is_published && !(is_stopped && is_duplicate_job(options, job.spec(), metadata))) return {};
   RETURN_IF_ERROR(check_owns_job(options, job.spec()));
   if (is_published && is_sealed) return finish_job(options, *client, job_id, "");
   spdlog::info("cancelling job {}, which repeats the published job {}", job_id, metadata.job_id());

@@ -217,9 +217,12 @@ Result<pb::JobSpec> revise_spec(const JobCommand& command, pb::JobSpec spec,
   RETURN_IF_ERROR(options.requires_current_input
                       ? check_current_input(command, workload, spec)
                       : check_job_input(command, workload, is_sealed, spec));
+  const uint64_t output_hash = spec.submission().output_hash();
+  const bool leaves_output = output_hash != 0 && output_hash != hash_output_location(run);
   const auto revise_manifest = [&](const std::string& scratch_directory, pb::Manifest& manifest) {
     manifest.set_max_bad_row_count(spec.max_bad_row_count());
-    return recover_conversions(scratch_directory, is_sealed, manifest);
+    return recover_conversions(scratch_directory, is_sealed, manifest,
+                               /*converts_all=*/leaves_output && !is_sealed);
   };
   if (workload.has_manifest()) {
     RETURN_IF_ERROR(revise_manifest(command.scratch_directory, *workload.mutable_manifest()));

@@ -112,13 +112,27 @@ class SnapshotWriter {
     if (has_model) return false;
     ASSIGN_OR_RETURN(const uint64_t sequence_number, remove_obsolete_snapshots());
     RETURN_IF_ERROR(check_disk_space(status));
-    ASSIGN_OR_RETURN(const std::string name,
-                     store_.create_snapshot(sequence_number + 1, spec_.job_id()));
-    const Status write_status = write_files(*client, status, store_.locate_snapshot(name));
+    ASSIGN_OR_RETURN(last_name_, store_.create_snapshot(sequence_number + 1, spec_.job_id()));
+    const Status write_status = write_files(*client, status, store_.locate_snapshot(last_name_));
     // If this fails, it is repeated before the next snapshot.
     if (!options_.stop_token.stop_requested()) static_cast<void>(remove_obsolete_snapshots());
     RETURN_IF_ERROR(write_status);
     return true;
+  }
+
+  // Returns whether another submitter of the job may still complete entry as its newest snapshot.
+  // If its files were removed, it would count as complete and displace a usable one.
+  bool may_be_in_progress(const SnapshotEntry& entry,
+                          const std::vector<SnapshotEntry>& entries) const {
+    // The lock on a local output excludes other submitters.
+    if (options_.output_url.empty() || entry.is_complete || entry.job_id != spec_.job_id() ||
+        entry.name == last_name_) {
+      return false;
+    }
+    return std::ranges::none_of(entries, [&](const SnapshotEntry& other) {
+      return other.is_complete && other.job_id == entry.job_id &&
+             other.sequence_number > entry.sequence_number;
+    });
   }
 
   // Keeps two of the job's complete snapshots. Returns the highest sequence number in the store.
@@ -137,6 +151,7 @@ class SnapshotWriter {
       }
       // The job that has restored it may still be loading it, and removes it later.
       if (entry.is_restored && entry.job_id == spec_.job_id()) continue;
+      if (may_be_in_progress(entry, entries)) continue;
       // Without the permission to delete, a failed snapshot must not prevent the first three.
       const Status status = store_.remove_snapshot(entry.name);
       if (entry.is_complete || status.code() != ErrorCode::kPermissionDenied)
@@ -212,7 +227,8 @@ class SnapshotWriter {
   const pb::JobSpec& spec_;
   const pb::Workload& workload_;
   const SnapshotStore store_;
-  uint64_t unit_count_;  // In the last snapshot.
+  uint64_t unit_count_;    // In the last snapshot.
+  std::string last_name_;  // Of the last snapshot that this writer has started.
   std::set<std::string> servers_without_storage_;
 };
 

@@ -80,7 +80,7 @@ def test_built_in_model_is_judged_on_the_current_validation(start_train, tmp_pat
 
 
 @pytest.mark.parametrize("change", ["none", "validation", "worker-command"])
-def test_custom_job_is_restored_only_unchanged(tmp_path, change):
+def test_custom_job_is_restored_only_unchanged(tmp_path, capfd, change):
     def start_cluster(worker_command, *arguments):
         return spotps.LocalCluster(job, output, worker_count=1, worker_command=worker_command,
                                    arguments=["--coordinator-count=1", "--unit-size=10",
@@ -105,6 +105,10 @@ def test_custom_job_is_restored_only_unchanged(tmp_path, change):
     shutil.rmtree(output / "cluster")
     validation_row_count = 40 if change == "validation" else 20
     validation.write_bytes(make_rows(1, validation_row_count))
+    if change == "none":  # This refusal follows all checks of an unrequested restore.
+        with pytest.raises(spotps.Error, match="status 1"):
+            start_cluster(["sleep", "100"]).stop()
+        assert "restored only on request" in capfd.readouterr().err
     with start_cluster(["sleep", "101" if change == "worker-command" else "100"],
                        *["--restore"] * (change == "none")) as cluster:
         run_units(cluster)

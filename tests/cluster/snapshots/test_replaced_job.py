@@ -124,3 +124,29 @@ def test_job_id_of_a_restored_job_selects_its_first_snapshot(storage, start_spot
     for _ in range(2):
         finish_job(cluster, *arguments).wait_for_success()
     assert read_report(storage)["restored_unit_count"] > 0
+
+
+def test_repeated_command_ends_a_restored_job_whose_predecessor_has_published(
+        storage, start_spotps, tmp_path):
+    cluster = start_cluster(start_spotps, tmp_path)
+    arguments = [*write_validated_job(tmp_path), "--output", OUTPUT]
+    old_submitter = stall_job(cluster, *arguments)
+    barrier = RequestBarrier(
+        lambda request: request.command == "PUT" and request.path.endswith("/model/model.json"))
+    storage.select_request_fault = barrier
+    worker = start_fast_worker(cluster)
+    barrier.wait_for_request()
+    worker.kill()
+    # The publication removes the snapshot before the restored job has loaded it.
+    load_barrier = RequestBarrier(
+        lambda request: request.command == "GET" and "/snapshots/" in request.path
+        and request.path.endswith(".npy") and list_objects(storage, "/restored-by-"))
+    storage.select_request_fault = load_barrier
+    submitter = stall_job(cluster, *arguments, "--restore", "--work-directory",
+                          tmp_path / "other-machine", snapshot_count=0)
+    barrier.release_requests()
+    old_submitter.wait_for_success()
+    load_barrier.release_requests()
+    assert submitter.wait_for_exit() != 0 and get_job(cluster)[1] == "paused"
+    cluster.run_submitter(*arguments).wait_for_success()
+    assert get_job(cluster)[1] == "cancelled"

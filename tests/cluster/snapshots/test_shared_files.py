@@ -1,12 +1,15 @@
 """A job deletes only its own files, and needs none in an output that it has left."""
 
+import gzip
 import json
+import shutil
 import signal
 
 import pytest
 
+import spotps
 from harness import pause_processes, wait_until
-from job_commands import read_key_counts
+from job_commands import RequestBarrier, make_rows, read_key_counts
 from stalled_jobs import (OUTPUT, SLOW_JOB, finish_job, get_job, list_manifests, list_objects,
                           read_report, stall_job, start_cluster, start_fast_worker,
                           write_validated_job)
@@ -136,3 +139,68 @@ def test_cancelled_job_removes_its_files_after_another_has_started(storage, star
     submitter.send_signal(signal.SIGCONT)
     assert submitter.wait_for_exit() == 5
     assert list_manifests(storage) == list_objects(storage, "/converted-input/") == []
+
+
+def move_job(cluster, arguments, directory):
+    """Returns the submitter of the job, which now has directory/new as its only output."""
+    submitter = cluster.start_submitter(*arguments, "--output", directory / "new",
+                                        *cluster.get_job_id_arguments())
+    wait_until(lambda: "resuming job" in submitter.read_log() or not submitter.is_running())
+    shutil.rmtree(directory / "old")
+    return submitter
+
+
+def test_compressed_input_is_converted_again_in_another_output(start_spotps, tmp_path):
+    (tmp_path / "rows.libsvm.gz").write_bytes(gzip.compress(make_rows(1, 100)))
+    arguments = ["--model", "integer", "--data", tmp_path / "rows.libsvm.gz"]
+    cluster = start_cluster(start_spotps, tmp_path)
+    cluster.abandon_job(*arguments, "--output", tmp_path / "old")
+    submitter = move_job(cluster, arguments, tmp_path)
+    cluster.start_worker()
+    submitter.wait_for_success()
+    assert read_key_counts(tmp_path / "new") == {1: 100}
+
+
+@pytest.mark.parametrize("is_source_deleted", [False, True])
+def test_custom_job_takes_its_converted_validation_along(start_spotps, tmp_path, is_source_deleted):
+    (tmp_path / "rows.libsvm").write_bytes(make_rows(1, 100))
+    validation_path = tmp_path / "validation.libsvm.gz"
+    validation_path.write_bytes(gzip.compress(make_rows(1, 40)))
+    arguments = ["--model", "custom", "--table", "counts:int64:1:add", "--data",
+                 tmp_path / "rows.libsvm", "--validation", validation_path]
+    cluster = start_cluster(start_spotps, tmp_path)
+    cluster.abandon_job(*arguments, "--output", tmp_path / "old")
+    if is_source_deleted:
+        validation_path.unlink()
+    submitter = move_job(cluster, arguments, tmp_path)
+    with spotps.Worker(cluster.address) as worker:
+        for unit in worker.units():
+            unit.set_predictions([0.9 if label else 0.1 for label in unit.examples.labels])
+            unit.push()
+    submitter.wait_for_success()
+    assert json.loads((tmp_path / "new/report.json").read_text())["validation_example_count"] == 40
+
+
+def test_second_submitter_leaves_a_snapshot_in_progress(storage, start_spotps, tmp_path, arguments):
+    cluster = start_cluster(start_spotps, tmp_path)
+    paths = []
+
+    def is_first_manifest(request):
+        if request.command != "PUT" or not request.path.endswith("/model.json") or paths:
+            return False
+        paths.append(request.path)
+        return True
+
+    storage.select_request_fault = manifest_barrier = RequestBarrier(is_first_manifest)
+    submitter = stall_job(cluster, *arguments, snapshot_count=0)
+    cluster.start_worker()
+    manifest_barrier.wait_for_request()
+    directory = paths[0].removesuffix("model.json")
+    object_paths = list_objects(storage, directory)
+
+    # The second submitter removes obsolete snapshots before it writes its first one.
+    storage.select_request_fault = record_barrier = RequestBarrier(
+        lambda request: request.command == "PUT" and request.path.endswith("/job.pb"))
+    cluster.start_submitter(*arguments, "--work-directory", tmp_path / "other-machine")
+    record_barrier.wait_for_request()
+    assert submitter.is_running() and list_objects(storage, directory) == object_paths != []
