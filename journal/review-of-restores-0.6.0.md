@@ -33,4 +33,5 @@ These verdicts are model-labelled: a language model made them from the diffs, an
 - From 0.5.0: `train` with `lr`, `fm` and `dcn`, resumed and restored; a standing cluster with a running, sealed or restored job; a paused warm start; a custom warm start; a custom job that then moves.
   Its models and snapshots give the same predictions, and its published commands exit with 0.
 - 0.5.0's `train` refuses an upgraded `cluster/` and changes no file. Its coordinators never became active on an upgraded cluster within 20 s, and the current release then finished with exact sums.
-  Meanwhile one of the three did not answer, and 0.5.0's `status` suggested `spotps recover --lost` for it; that command was not tried.
+  One of the three exits with 1, and `status` suggests `spotps recover --lost`. That command refuses. Neither it, 26 restarts, nor a mix of both releases lost a commit.
+- 0.5.0 refuses a current model. It calls a current snapshot corrupt, so without `cluster/` it starts from the beginning.
