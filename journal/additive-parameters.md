@@ -13,6 +13,7 @@
 ## Intercepts
 
 A run's step is its sum of weighted residuals over `8 sqrt(H)`, where `H` is the job's sum of `p (1 - p)`, extrapolated from the worker's recent runs. That is AdaGrad's last step at a rate of 0.125.
+With row weights, `H` is [at least the sum of the squared gradients](bugs/dcn-heavy-label-is-rejected.md).
 The intercept thus remembers about `8 sqrt(H)` clicks: half of a job of 300 clicks, and 3% of one of 70,000, whose mean prediction it should leave with a noise of 1.6%. The rate was derived so, and not tuned.
 A window corrects at most a fifth of an error, since its pushes are one round old. In a shuffled job, which has no drift, the rate falls to 0.
 

@@ -20,3 +20,6 @@ With `n` > 3 layers, the steps of both matrices of each are now `3 / n` times as
 | 8 layers, with 3/8 of the steps of `U` | 0.895; 0.912; 0.958 |
 | Of `U` and `V` | 0.888; 0.911; 0.876 |
 | 1/20 of both | 0.894; 0.915; 0.887 |
+
+The test clips the predictions to 1e-7, because its baseline `lr` predicts less for 68 held-out rows, and exactly 0 for a click among them. The baseline's loss would be infinite, and any model would pass.
+With the clip it is 0.406, so the limit is 0.414, and 11 runs of `dcn` had 0.397 to 0.401.

@@ -9,7 +9,7 @@ namespace {
 // A window corrects at most this share of an error. With more, delayed steps would oscillate.
 constexpr double kMaxWindowGain = 0.2;
 // An intercept's step is its residuals' sum times this, over the square root of the job's
-// curvature, like AdaGrad's last step.
+// curvature or squared gradients, like AdaGrad's last step.
 constexpr double kInterceptLearningRate = 0.125;
 constexpr double kCurvatureRunCount = 50;  // The memory of the estimated curvature.
 
@@ -20,7 +20,8 @@ AdditiveSteps::AdditiveSteps(const Shape& shape, const pb::JobSpec& spec, bool i
       job_unit_count_(static_cast<double>(spec.clock_count()) * spec.partition_count()),
       window_unit_count_(std::max(spec.window_unit_count(), 1U)),
       is_shuffled_(is_shuffled),
-      curvature_sums_(shape.get_label_count()) {}
+      curvature_sums_(shape.get_label_count()),
+      gradient_square_sums_(shape.get_label_count()) {}
 
 void AdditiveSteps::set_intercept_steps(const Run& run, std::span<const float> logits,
                                         std::span<float> steps) {
@@ -32,13 +33,16 @@ void AdditiveSteps::set_intercept_steps(const Run& run, std::span<const float> l
     double residual_sum = 0;
     double variance_sum = 0;
     double square_sum = 0;
+    double run_gradient_square_sum = 0;
     for (size_t row = 0; row < run.get_row_count(); ++row) {
       const float label = labels[row * label_count + label_index];
       if (std::isnan(label)) continue;
-      const float probability = 1 / (1 + std::exp(-logits[row * label_count + label_index]));
+      const double logit = logits[row * label_count + label_index];
+      const double probability = 1 / (1 + std::exp(-logit));
       const double residual = label - probability;
       residual_sum += run.weights[row] * residual;
       square_sum += run.weights[row] * residual * residual;
+      run_gradient_square_sum += std::pow(run.weights[row] * residual, 2);
       variance_sum += run.weights[row] * probability * (1 - probability);
     }
     // The variance alone would allow huge steps after confident errors.
@@ -46,8 +50,12 @@ void AdditiveSteps::set_intercept_steps(const Run& run, std::span<const float> l
     double& curvature_sum = curvature_sums_[label_index];
     curvature_sum = retained_fraction * curvature_sum + run_curvature;
     const double unit_curvature = curvature_sum / unit_count_;
+    // The curvature is linear in a row's weight, so it does not bound the step of a heavy row.
+    double& gradient_square_sum = gradient_square_sums_[label_index];
+    gradient_square_sum = retained_fraction * gradient_square_sum + run_gradient_square_sum;
+    const double unit_accumulator = std::max(unit_curvature, gradient_square_sum / unit_count_);
     const double divisor =
-        std::max({std::sqrt(1 + unit_curvature * job_unit_count_) / kInterceptLearningRate,
+        std::max({std::sqrt(1 + unit_accumulator * job_unit_count_) / kInterceptLearningRate,
                   unit_curvature * window_unit_count_ / kMaxWindowGain, run_curvature});
     const double remaining_fraction =
         is_shuffled_ ? 1 - static_cast<double>(run.first_unit_index) / job_unit_count_ : 1;

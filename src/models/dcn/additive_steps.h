@@ -30,8 +30,9 @@ class AdditiveSteps {
   const double job_unit_count_;
   const double window_unit_count_;
   const bool is_shuffled_;
-  double unit_count_ = 0;               // Of this worker's runs, with a decay.
-  std::vector<double> curvature_sums_;  // For each label, over the same runs.
+  double unit_count_ = 0;                     // Of this worker's runs, with a decay.
+  std::vector<double> curvature_sums_;        // For each label, over the same runs.
+  std::vector<double> gradient_square_sums_;  // Likewise.
 };
 
 }  // namespace spotps::models::dcn

@@ -41,7 +41,10 @@ class BatchGradient {
         if (std::isnan(label)) continue;
         const float odds = std::exp(-std::abs(logit));  // Of the less likely label.
         loss_sum += weight * (std::max(logit, 0.0F) - label * logit + std::log1p(odds));
-        logit_gradients_[index] = weight * ((logit > 0 ? 1 : odds) / (1 + odds) - label);
+        // A probability near 1 would round to 1, and leave a positive row without a gradient.
+        const float probability = odds / (1 + odds);
+        logit_gradients_[index] =
+            weight * (logit > 0 ? (1 - label) - probability : probability - label);
       }
     }
     network_.backpropagate(logit_gradients_, parameter_gradients, inputs);

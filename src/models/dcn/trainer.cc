@@ -13,6 +13,7 @@
 #include "models/dcn/precision.h"
 #include "models/dcn/preconditioner.h"
 #include "models/dcn/weight_extrapolator.h"
+#include "protocol/dithered_rows.h"
 #include "protocol/in_flight_limit.h"
 #include "protocol/table_spec.h"
 
@@ -25,7 +26,20 @@ Status make_divergence_error(std::string_view cause) {
                     cause);
 }
 
-// An update of the right size is refused only for values that are not finite.
+// A heavy row that is mispredicted can have a gradient above the wire's limit. That is no
+// divergence, so this scales the gradients down, though by no more than the largest row weight.
+void scale_to_wire_limit(const Run& run, std::span<float> gradients) {
+  constexpr float kMaxMagnitude = protocol::kMaxDitheredMagnitude / 2;  // A margin for rounding.
+  const float max_weight = std::ranges::max(run.weights);
+  if (max_weight <= 1) return;
+  const auto is_excessive = [](float gradient) { return std::abs(gradient) > kMaxMagnitude; };
+  if (std::ranges::count_if(gradients, is_excessive) == 0) return;
+  const auto [min_gradient, max_gradient] = std::ranges::minmax(gradients);
+  const float divisor = std::min(std::max(-min_gradient, max_gradient) / kMaxMagnitude, max_weight);
+  for (float& gradient : gradients) gradient /= divisor;
+}
+
+// An update of the right size is refused only for values that the wire cannot hold.
 Status explain_refused_update(const Status& status) {
   return status.code() == ErrorCode::kInvalidArgument ? make_divergence_error(status.message())
                                                       : status;
@@ -86,6 +100,8 @@ class Trainer final : public UnitTrainer {
     if (!std::isfinite(loss_sum))
       return make_divergence_error(fmt::format("the loss is {}", loss_sum));
 
+    scale_to_wire_limit(run, embedding_gradients);
+    scale_to_wire_limit(run, parameter_gradients_);
     additive_steps_.set_intercept_steps(run, gradient_->get_logits(), parameter_gradients_);
     additive_steps_.set_default_embedding_steps(run, embeddings, parameters_, parameter_gradients_);
     for (size_t index = 0; index < dense_keys_.size(); ++index) {

@@ -23,6 +23,7 @@ def predict_rows(job, rows):
 
 
 def measure_loss(job, rows):
+    """On heavy-tailed columns, lr predicts exactly 0 for a click, whose loss would be infinite."""
     return compute_log_loss(predict_rows(job, rows).clip(1e-7, 1 - 1e-7), rows["label"])
 
 

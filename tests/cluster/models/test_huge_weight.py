@@ -1,10 +1,12 @@
 """One heavy training row does not ruin a model, and heavy rows that are no outliers count fully."""
 
+import json
 import re
 
 import numpy as np
 import pytest
 
+from harness import run_spotps
 from planted_clicks import FinishedJob, compute_log_loss, compute_sigmoid, draw_clicks, write_csv
 
 
@@ -107,6 +109,33 @@ def test_dcn_accepts_weights_of_a_label_and_one_outlier(tmp_path, weighted_rows)
     job = FinishedJob(tmp_path / "out", "--model=dcn", "--hidden-units=8", "--weight-column=w",
                       "--data", write_csv(tmp_path / "data.csv", rows | {"w": weights}))
     assert job.read_report()["example_count"] == 5000
+
+
+def write_heavy_positives(path, positive_weight):
+    """Returns the arguments of a job on 20,000 rows, of which 22% are positive."""
+    generator = np.random.default_rng(0)
+    first, second = generator.integers(50, size=(2, 20_000))
+    labels = (generator.random(20_000) < 0.1 + 0.5 * (first % 2) * (second % 2)).astype(int)
+    write_csv(path, {"c0": first, "c1": second, "label": labels,
+                     "w": np.where(labels, positive_weight, 1)})
+    return ["--model=dcn", "--hidden-units=32,16", "--weight-column=w", "--data", path]
+
+
+def test_dcn_keeps_the_odds_if_the_rarer_label_has_nearly_all_of_the_weight(tmp_path):
+    path = tmp_path / "data.csv"
+    job = FinishedJob(tmp_path / "out", *write_heavy_positives(path, 1e4), "--max-regression=inf")
+    # In three quarters of the rows, the unweighted odds of a negative are 9 to 1.
+    assert 9e-4 / 6 < np.median(1 - job.predict_rows(path)) < 9e-4 * 6
+
+
+def test_dcn_finishes_if_mispredicted_rows_have_gradients_above_the_wire_limit(tmp_path):
+    """The initial model mispredicts most positives. The gate may reject the result."""
+    first = FinishedJob(tmp_path / "first", *write_heavy_positives(tmp_path / "first.csv", 1))
+    result = run_spotps("train", *write_heavy_positives(tmp_path / "next.csv", 1e10),
+                        "--init-model", first.model_directory, "--workers=1",
+                        "--coordinator-count=1", "--output", tmp_path / "next", check=False)
+    assert result.returncode in (0, 3), result.stderr
+    assert json.loads((tmp_path / "next" / "report.json").read_text())["example_count"] == 20_000
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError,

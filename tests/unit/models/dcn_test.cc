@@ -5,6 +5,7 @@
 #include <random>
 
 #include "data/batch_builder.h"
+#include "models/dcn/additive_steps.h"
 #include "models/dcn/dense_layout.h"
 #include "models/dcn/feature_mapper.h"
 #include "models/dcn/onednn_library.h"
@@ -198,6 +199,33 @@ TEST_F(DcnTest, GradientMatchesFiniteDifferences) {
     check_values(problem.embeddings, gradient.embeddings);
     check_values(problem.parameters, gradient.parameters);
   }
+}
+
+TEST_F(DcnTest, ConfidentRowsOfEachLabelHaveAGradient) {
+  for (const float sign : {-1.0F, 1.0F}) {
+    pb::DcnSettings settings = make_settings(4, 0, {4});
+    settings.set_logit_offset(sign * 20);
+    Problem problem(settings, 8);
+    std::ranges::fill(problem.parameters, 0);
+    std::ranges::fill(problem.run->labels, sign > 0 ? 1 : 0);
+    const Gradient gradient(problem, *make_float32_gradient(problem.shape), 1);
+    EXPECT_NEAR(gradient.parameters[problem.shape.layers.back().bias_offset] * std::exp(20.0),
+                -sign * problem.run->weight_sum, 1e-3);
+  }
+}
+
+TEST(DcnAdditiveStepsTest, MispredictedHeavyRowMovesTheInterceptByLessThanItsRate) {
+  Problem problem(make_settings(4, 0, {4}), 8);
+  std::ranges::fill(problem.run->labels, 1);
+  problem.run->weights[0] = 1e4;
+  pb::JobSpec spec;
+  spec.set_clock_count(16);
+  spec.set_partition_count(10);
+  std::vector<float> steps(problem.shape.parameter_count);
+  AdditiveSteps(problem.shape, spec, /*is_shuffled=*/false)
+      .set_intercept_steps(*problem.run, std::vector<float>(8, 0), steps);
+  EXPECT_GT(steps[problem.shape.intercept_offset], 0);
+  EXPECT_LT(steps[problem.shape.intercept_offset], 0.125);
 }
 
 TEST_F(DcnTest, GradientIsTheSameOnAnyThreadCountAndAfterOtherRuns) {
