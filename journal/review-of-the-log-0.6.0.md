@@ -18,6 +18,7 @@ The runs used real processes and etcd 3.4.23 on five cores of one overloaded mac
 | Running jobs of 0.4.0 and 0.5.0, upgraded with a lagging disk, with a lost one, and one coordinator at a time. A disk from two bootstraps before the upgrade then returns. | All 6 finish with exact sums. |
 | 1.6 million validation rows with 16 labels and slices, with a paused standby, a killed and a paused server, a failover, and a restart of all coordinators and servers | Every row is counted once, and no other failover occurs. Commits resume within 16 s of the restart. |
 | A log of 0.5.0 with 334 MiB, on one coordinator | Grants wait for the truncation, and resume within 22 s of the start. The job finishes. |
+| At dc67d436, 42 flips of a `voter/` record, which has no checksum, on a running member. The other two restart in turn, one is killed, and then all restart. | Commits always continue, and the sums are exact. The damaged member is not replaced, and its records differ until it restarts. |
 
 Not run: network partitions other than pauses, TLS, etcd 3.5, a real power loss, a paused job's truncation, and 50 million rows.
 
@@ -33,6 +34,7 @@ Not run: network partitions other than pauses, TLS, etcd 3.5, a real power loss,
 | fe40205f | A script moves to a helper, and the simulated store uses `check_store_records`, as the product does. | As strict |
 | fb4037c8 | Two inspections fail instead of three. | Stricter for its bug. A failure of all three is no longer tested. |
 | 6334145c, 5aeb2baa | `LogSizeTest` takes its options as a parameter, with the same default. The rest is added. | As strict |
+| 79ca15c9 | `wait_for_voters` accepts the `voter/` records of any member, not only the first. | As strict without damage, because the reads are linearizable. With damage it tolerates records that differ. That is acceptable: one flip lowers one member's count of voters by one, and the store then uses another member. |
 
 ## Earlier changes to checks (model-labelled, from reading)
 
