@@ -1,0 +1,78 @@
+"""Run from the root of a built checkout. --control omits the trigger."""
+import subprocess
+import sys
+import tempfile
+import numpy as np
+
+IS_CONTROL = "--control" in sys.argv
+
+
+def draw_rows(row_count, seed, bias=-2):
+    generator, effects = np.random.default_rng(seed), np.random.default_rng(1000)
+    rows, scores = {}, np.zeros(row_count) + bias
+    for index, count in enumerate((30, 300, 12, 8)):
+        shares = 1 / np.arange(1, count + 1)
+        shares /= shares.sum()
+        values, weights = generator.choice(count, row_count, p=shares), effects.normal(
+            0, 0.6, count
+        )
+        scores = scores + (weights - weights @ shares)[values]
+        rows[f"c{index}"] = values
+    return {"label": (generator.random(row_count) < 1 / (1 + np.exp(-scores))).astype(int)} | rows
+
+
+def write_csv(path, rows):
+    columns = [np.asarray(values).astype(str) for values in rows.values()]
+    with open(path, "w") as file:
+        file.write(",".join(rows) + "\n" + "\n".join(map(",".join, zip(*columns))) + "\n")
+    return path
+
+
+def run_spotps(*arguments):
+    return subprocess.run(
+        ["build/spotps", *arguments], capture_output=True, text=True, check=True, timeout=300
+    ).stdout
+
+
+def train_network(directory, rows):
+    run_spotps(
+        "train",
+        "--model=dcn",
+        "--hidden-units=32,16",
+        "--workers=1",
+        "--output",
+        directory + "/out",
+        "--data",
+        write_csv(directory + "/data.csv", rows),
+    )
+
+
+def predict_rows(directory, rows):
+    return np.array(
+        run_spotps(
+            "predict",
+            "--model",
+            directory + "/out/model",
+            "--data",
+            write_csv(directory + "/later.csv", rows),
+        ).split(),
+        float,
+    )
+
+
+with tempfile.TemporaryDirectory() as directory:
+    train_network(directory, draw_rows(30000, 1) | {"app": ["v1"] * 30000})
+    rows = draw_rows(30000, 99)
+    labels = rows["label"]
+
+    def compute_loss(p):
+        return -np.mean(labels * np.log(p) + (1 - labels) * np.log(1 - p))
+
+    known_gain, gain = (
+        compute_loss(labels.mean())
+        - compute_loss(predict_rows(directory, rows | {"app": [cell] * 30000}))
+        for cell in ("v1", "v2" if IS_CONTROL else "")
+    )
+has_bug = gain < 0.9 * known_gain
+print("BUG" if has_bug else "OK", f"the model keeps {gain / known_gain:.2f} of its gain")
+sys.exit(int(has_bug))
