@@ -191,3 +191,6 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of the last changes of 0.5.0](review-of-the-last-changes.md)
 - [Workers predict a deep model's validation rows](validation-on-workers.md)
 - [Warm starts, restores and shard copies at size](transfer-rates.md)
+- [Review of the column roles, the listings and the partitions of 0.6.0](review-of-input-and-partitions-0.6.0.md)
+- [Review of the gate and of dcn for 0.6.0](review-of-models-0.6.0.md)
+- [Review of the commit log's fixes for 0.6.0](review-of-the-log-0.6.0.md)

@@ -11,3 +11,5 @@ Seed 79173 runs four jobs on one worker, and its faults stop during the first. T
 `kLivenessTimeout`, 180 s, covers all remaining jobs together, and expires in the last clock of the fourth.
 
 In an experiment with 220 s, the seed passed. The timeout is unchanged.
+
+Since the changes of 0.6.0, these runs differ and pass, although nothing has fixed the cause. The test needs new seeds or a scripted scenario.

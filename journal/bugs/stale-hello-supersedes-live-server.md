@@ -13,3 +13,5 @@ While the successor is cut off from the coordinator, the dead process is registe
 In an experiment that restarted the server 3 s after that exit, both seeds passed.
 
 A hello does not show that its sender still runs. A fix could require a reply on the session before a process replaces one at another address. That changes the registration protocol, and has not been tried.
+
+Since the changes of 0.6.0, these runs differ and pass, although nothing has fixed the cause. The test needs new seeds or a scripted scenario.

@@ -40,4 +40,4 @@ def test_bug_does_not_show(script_path, tmp_path):
 
 def test_readme_lists_every_script():
     readme = (DIRECTORY.parents[1] / "README.md").read_text()
-    assert [path for path in SCRIPT_PATHS if f"/{path.parent.name}/repro.py" not in readme] == []
+    assert [path for path in SCRIPT_PATHS if f"[{path.parent.name}]" not in readme] == []

@@ -152,10 +152,7 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
   }
   assign_further_labels(schema, table);
   std::vector<Column> columns = table.take_columns();
-  for (Column& column : columns) {
-    column.is_scalar =
-        !column.is_list && (schema.has_explicit_lists() || column.type == ColumnType::kReal);
-  }
+  for (Column& column : columns) column.is_scalar = !column.is_list && schema.has_explicit_lists();
   return columns;
 }
 

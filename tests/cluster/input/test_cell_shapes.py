@@ -1,5 +1,7 @@
 """A cell that does not fit its column is refused, whether the column is declared or inferred."""
 
+import json
+
 import pytest
 
 import spotps
@@ -37,6 +39,17 @@ def test_list_in_a_column_of_single_values_is_refused(tmp_path, column_type):
     assert predict_file(model, singletons) == predict_file(model, scalars)
     with pytest.raises(ValueError, match="list of several values"):
         spotps.Predictor(model).predict([{"value": [0.75, 0.25]}])
+
+
+def test_released_model_still_sums_a_list_in_a_real_column(tmp_path):
+    sums, lists = tmp_path / "sums", tmp_path / "lists"
+    write_parquet_files((sums, {"label": LABELS, "value": [0.25, 1.0] * 100}, {}),
+                        (lists, {"label": LABELS, "value": [[0.25], [0.75, 0.25]] * 100}, {}))
+    model = train_model(tmp_path / "out", sums, "--real-columns=value")
+    manifest = json.loads((model / "model.json").read_text())
+    del manifest["checksum"], manifest["input_schema"]["has_explicit_lists"]
+    (model / "model.json").write_text(json.dumps(manifest | {"format_version": 2}))
+    assert predict_file(model, lists) == predict_file(model, sums)
 
 
 def test_options_make_a_column_a_list(tmp_path):
