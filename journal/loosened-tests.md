@@ -211,5 +211,5 @@ An independent review, by reading; the first row also by runs. The verdicts are 
 | `test_custom_job_is_restored_only_unchanged`, `test_open_windows_and_unadmitted_keys_are_restored` | As strict. They pass `--restore` where a restore is expected, and no assertion changed. |
 | The simulation's restores | As strict. The separate cancellation went with its code, and the replacement is now checked. Stopped workers restart after the submission instead of before it. |
 
-The reviewer then changed two of these tests, [with a fix](bugs/skipped-batches-hide-changed-parameter.md); nobody else has checked that. `test_state_that_cannot_be_stored_is_refused` runs each refusal
+The reviewer then changed two of these tests, [with a fix](bugs/skipped-batches-hide-changed-parameter.md), and [a later review](review-of-servers-0.6.0.md) checked that. `test_state_that_cannot_be_stored_is_refused` runs each refusal
 in its own job, requires that the push raises, and has the case of `table_rows` from `test_operations_that_would_lose_a_gradient_raise`.

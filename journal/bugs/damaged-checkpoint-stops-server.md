@@ -9,6 +9,6 @@
 After damage to a checkpoint of a different shard on each of two servers, both exited at every start, although each shard had an intact copy.
 
 A checkpoint with an invalid or unreadable record now counts as missing, and its replica copies the shard. Its files and the WAL stay until that replica has the other server's rows and writes a checkpoint,
-or the disk is full and another replica is synced. The replay discards its decided slices, which it could not apply and would keep in memory. A file of another format version still stops the server.
+or, on a full disk, [only has those rows](read-error-deletes-last-copy.md). The replay discards its decided slices, which it could not apply and would keep in memory. A file of another format version still stops the server.
 
 **Cost:** a damaged delta also discards its base, so the whole shard is copied.

@@ -197,6 +197,12 @@ bool StorageManager::must_free_unused_files(protocol::ShardId shard) const {
   const protocol::JobState& state = replicas_.get_log().get_state();
   const pb::ShardMap& map = state.get_shard_map();
   if (!needs_space() || std::cmp_greater_equal(shard, map.shards_size())) return false;
+  // The map lists a lost server as synced, and a restart may be able to read the checkpoint.
+  const Replica* const local_replica = replicas_.find_replica(shard);
+  if (local_replica != nullptr && local_replica->had_damaged_checkpoint() &&
+      local_replica->get_applied_index() < local_replica->get_min_checkpoint_index()) {
+    return false;
+  }
   // Without a recorded name, this may be the very disk of the synced replica.
   if (context_.get_options().must_record_name &&
       state.get_committed_unit_count() == initial_unit_count_) {

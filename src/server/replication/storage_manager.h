@@ -70,7 +70,8 @@ class StorageManager {
   bool has_verified_replicas(protocol::ShardId shard) const;
   // True if the disk is short of space, and another server has a synced replica of the shard. A
   // shard leaves a server only once all its new replicas are synced, so no recovery reads the
-  // files that no replica here uses.
+  // files that no replica here uses. Those of a damaged checkpoint stay until its replica has
+  // copied the rows.
   bool must_free_unused_files(protocol::ShardId shard) const;
   bool is_disk_exhausted() const { return is_recovered() && disk_budget_.is_exhausted(); }
   bool is_memory_exhausted() const;

@@ -292,7 +292,8 @@ STATE_CHANGES = {
 
 
 @pytest.mark.parametrize("message", STATE_CHANGES)
-def test_state_that_cannot_be_stored_is_refused(tmp_path, message):
+def test_state_that_cannot_be_stored_is_refused(tmp_path, monkeypatch, message):
+    monkeypatch.setattr(spotps_torch.embedding, "SPARE_VALUE_COUNT", 0)  # Lookups add rows.
     torch.manual_seed(0)
     module = make_module(center=None)
     module.register_buffer("cache", None, persistent=False)

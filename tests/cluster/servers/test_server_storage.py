@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import re
 import resource
+import shutil
 import signal
 import sys
 import time
@@ -175,5 +177,47 @@ def test_damaged_checkpoints_of_different_shards_cost_only_those_replicas(group)
     group.wait_for_commits(4)
     group.wait_for_redundancy()
     for shard, label in enumerate("ab"):
-        assert f"fails its checksum; shard {shard} must be" in group.servers[label].read_log()
+        assert re.search(rf"/shard-000{shard}-\d+\.checkpoint is corrupt at byte 4096: .* fails "
+                         f"its checksum; shard {shard} must be", group.servers[label].read_log())
     group.check_job_finishes()
+
+
+def invert_checkpoint_byte(group, label, pattern):
+    for path in group.list_files(label, pattern):
+        with path.open("r+b") as checkpoint:
+            value = os.pread(checkpoint.fileno(), 1, 4096 + 48)[0]
+            os.pwrite(checkpoint.fileno(), bytes([value ^ 255]), 4096 + 48)
+
+
+def test_full_disk_keeps_an_unreadable_checkpoint_whose_partner_is_lost(group):
+    pattern = "shard-0000-*.checkpoint"
+    group.start_servers("ab", options=["--checkpoint-interval-ms", 200])
+    group.start_integer_job()
+    wait_until(lambda: group.list_files("a", pattern), "the checkpoint")
+    group.wait_for_commits(4)
+    group.kill_servers("ab")
+    shutil.rmtree(group.directory / "b")
+    invert_checkpoint_byte(group, "a", pattern)
+    group.start_servers("a", environment=limit_disk(count_file_bytes(group, "a") // 2))
+    group.wait_for_server("a", exhausted_resource="disk space")
+    time.sleep(1)  # Spans ten maintenance rounds, each of which could delete files.
+    group.kill_servers("a")
+    assert group.list_files("a", pattern)
+    invert_checkpoint_byte(group, "a", pattern)
+    group.start_servers("ab", environment=None)
+    group.check_job_finishes()
+
+
+def test_full_disk_frees_damaged_checkpoints_once_their_rows_are_copied(group):
+    group.start_servers("ab", options=["--checkpoint-interval-ms", 200],
+                        environment=limit_disk(1 << 40))
+    job = GatedJob(group, key_count=8000, clock_count=2)
+    wait_until(lambda: all(group.list_files("a", f"shard-{shard:04}-*.checkpoint")
+                           for shard in range(12)), "the checkpoints")
+    group.kill_servers("a")
+    invert_checkpoint_byte(group, "a", "*.checkpoint")
+    for path in group.list_files("a", "*.checkpoint"):
+        os.truncate(path, 16 * MEBIBYTE)  # These files are most of the disk.
+    group.start_servers("a", environment=limit_disk(count_file_bytes(group, "a")))
+    group.wait_for_server("a", synced_replica_count=12, copied_shard_count=12)
+    job.check_export()

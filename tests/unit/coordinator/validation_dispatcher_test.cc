@@ -71,6 +71,20 @@ TEST_F(ValidationDispatcherTest, LimitsBackupsIfAllChunksAreSlow) {
   EXPECT_TRUE(request_chunk().has_task());
 }
 
+TEST_F(ValidationDispatcherTest, EachFurtherBackupOfAChunkWaitsLonger) {
+  poll_task({0, 1});
+  request_chunk();
+  request_chunk();
+  EXPECT_FALSE(request_chunk(1).has_task());
+  now_ += 2s;
+  EXPECT_TRUE(request_chunk().has_task());
+  now_ += 3s;
+  poll_task({0});
+  EXPECT_FALSE(request_chunk().has_task());
+  now_ += 1s;
+  EXPECT_TRUE(request_chunk().has_task());
+}
+
 TEST_F(ValidationDispatcherTest, StalledChunkDoesNotDelayLaterBackups) {
   poll_task({0, 1, 2, 3});
   EXPECT_EQ(request_chunk().chunk_index(), 0);
