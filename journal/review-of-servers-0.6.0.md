@@ -27,5 +27,5 @@ Real processes on three overloaded cores, with loop-mounted ext4 disks and exact
 | Four full disks without recorded names, renamed or swapped, and later restored | Ended exactly |
 | 35 rounds of bit flips, full or empty disks and power losses | Ended exactly |
 | Power losses during pushes of about 40 MiB under `ulimit -d` of 450 MiB, and of about 85 MiB under 620 MiB | Ended exactly, with no abort |
-| Pushes of about 85 MiB under 400 MiB | No abort, where the servers had aborted repeatedly before the fixes. In both runs the job paused for lack of memory after the restarts; see [the known issues](../README.md#known-issues) on an empty server that would have room. |
+| Pushes of about 85 MiB under 400 MiB | No abort, where the servers had aborted repeatedly before the fixes. In both runs a rebalancing after a restart gave one server all 12 shards, and the job stayed paused for lack of memory. Without faults it ended exactly. Not fixed. |
 | All checkpoints of a server damaged, on a disk of twice its rows, half of which is one spare WAL file | Five of 12 replicas stayed unsynced, and `status` named the lack of space. The last spare file is never deleted. The disk is below the documented size. Not fixed. |
