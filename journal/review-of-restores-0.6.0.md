@@ -35,3 +35,5 @@ These verdicts are model-labelled: a language model made them from the diffs, an
 - 0.5.0's `train` refuses an upgraded `cluster/` and changes no file. Its coordinators never became active on an upgraded cluster within 20 s, and the current release then finished with exact sums.
   One of the three exits with 1, and `status` suggests `spotps recover --lost`. That command refuses. Neither it, 26 restarts, nor a mix of both releases lost a commit.
 - 0.5.0 refuses a current model. It calls a current snapshot corrupt, so without `cluster/` it starts from the beginning.
+
+A second reader found the added assertion of `test_custom_job_is_restored_only_unchanged` as strict as the original: its refusal follows the comparison of the worker command (model-labelled).
