@@ -8,7 +8,8 @@
 // While a file DATA_DIRECTORY.speed exists, it holds the megabytes per second that the server
 // with that data directory can write. Each fsync of a directory "out" writes the names that it
 // has made durable to "out.synced". With $DISK_IS_BUFFERED, O_DIRECT and sync_file_range do
-// nothing, so that a write stays in the page cache until it is synced.
+// nothing, so that a write stays in the page cache until it is synced. With $DISK_FAILS_ONE_READ,
+// the first read of a whole page of a checkpoint fails with EIO.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -17,6 +18,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstdarg>
 #include <cstdlib>
@@ -149,4 +151,15 @@ extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t o
   }
   errno = ENOSPC;
   return -1;
+}
+
+extern "C" ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
+  static std::atomic<bool> is_failure_pending = std::getenv("DISK_FAILS_ONE_READ") != nullptr;
+  if (is_failure_pending && size >= 4096 &&
+      read_descriptor_path(descriptor).extension() == ".checkpoint" &&
+      is_failure_pending.exchange(false)) {
+    errno = EIO;
+    return -1;
+  }
+  return syscall(SYS_pread64, descriptor, data, size, offset);
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <thread>
 #include <utility>
 
 namespace spotps::server {
@@ -27,8 +29,13 @@ template <typename Header>
 Result<Header> read_header(RecordReader& reader, const std::string& path,
                            std::span<const std::byte>& body) {
   const uint64_t offset = reader.get_offset();
-  const auto record = reader.read_record();
-  // A bad sector is reported as a failed read.
+  auto record = reader.read_record();
+  for (const int delay_ms : {100, 400, 1600}) {
+    if (record.status().code() != ErrorCode::kIoError) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
+    record = reader.read_record();
+  }
+  // A read that keeps failing is taken for a bad sector.
   if (record.status().code() == ErrorCode::kIoError)
     return describe_corruption(path, offset, record.status().message());
   RETURN_IF_ERROR(record.status());

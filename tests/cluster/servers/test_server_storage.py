@@ -208,6 +208,18 @@ def test_full_disk_keeps_an_unreadable_checkpoint_whose_partner_is_lost(group):
     group.check_job_finishes()
 
 
+def test_failed_read_of_the_last_copy_of_a_checkpoint_is_repeated(group):
+    group.start_servers("ab", options=["--checkpoint-interval-ms", 200])
+    group.start_integer_job()
+    wait_until(lambda: group.list_files("a", "shard-*.checkpoint"), "a checkpoint")
+    group.wait_for_commits(4)
+    group.kill_servers("ab")
+    shutil.rmtree(group.directory / "b")
+    group.start_servers("a", environment={**DISK_FAULTS, "DISK_FAILS_ONE_READ": "1"})
+    group.start_servers("b", environment=None)
+    group.check_job_finishes()
+
+
 def test_full_disk_frees_damaged_checkpoints_once_their_rows_are_copied(group):
     group.start_servers("ab", options=["--checkpoint-interval-ms", 200],
                         environment=limit_disk(1 << 40))
