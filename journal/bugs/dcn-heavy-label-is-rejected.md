@@ -1,10 +1,11 @@
 # `dcn` is worse than a constant if the rarer label has nearly all of the weight
 
-- **Status:** fixed
-- **Severity:** 3
+- **Status:** partly fixed
+- **Severity:** 2
 - **Area:** Built-in models
 - **Found by:** a tester of the fixes
 - **Test:** `tests/cluster/models/test_huge_weight.py::test_dcn_keeps_the_odds_if_the_rarer_label_has_nearly_all_of_the_weight`, `tests/unit/models/dcn_test.cc`
+- **Known issue:** If one label's rows weigh about 1e6 times the other's, `dcn` is unstable: the gate rejected 3 of 28 models, and published one with 5.8 times the constant's held-out loss. Use `lr`.
 
 On 20,000 rows, of which 22% were positives with a weight of 10,000, the gate rejected the model. No release has this bug: it came with [the intercepts](../additive-parameters.md#intercepts).
 
