@@ -197,3 +197,4 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of restores and upgrades for 0.6.0](review-of-restores-0.6.0.md)
 - [Review of the servers' fixes for 0.6.0](review-of-servers-0.6.0.md)
 - [What remains to be checked in 0.6.0](state-of-0.6.0.md)
+- [The cluster tests with slow syncs](slow-syncs.md)

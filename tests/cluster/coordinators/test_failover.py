@@ -53,9 +53,11 @@ def test_kill_and_pause_of_the_active_machine(start_job, roles):
 
     index = job.find_active_index()
     pids = job.signal_processes(roles, index, SIGSTOP)
+    # Commits that a slow disk has delayed could otherwise pass for new ones.
+    job.train.wait_for_status(
+        lambda status: find_server(status, f"server-{index}")["replica_count"] == 0, "the eviction")
     status = job.wait_for_new_clock()
-    if "server" in roles:
-        assert find_server(status, f"server-{index}")["replica_count"] == 0
+    assert find_server(status, f"server-{index}")["replica_count"] == 0
     if "coordinator" in roles:
         assert status["term"] > term
     # The coordinator resumes in a term that has ended, among servers that are ahead of it.
@@ -296,7 +298,7 @@ def find_newest_checkpoint(directory):
 
 
 @pytest.mark.parametrize("find_file", [find_first_segment, find_newest_checkpoint])
-def test_case_16_flipped_bit_stops_only_its_server(start_job, add_server, tmp_path, find_file):
+def test_case_16_flipped_bit_affects_only_its_server(start_job, add_server, tmp_path, find_file):
     job = start_job()
     added_server = add_server(job)
     wait_for_added_replicas(job)
@@ -314,11 +316,14 @@ def test_case_16_flipped_bit_stops_only_its_server(start_job, add_server, tmp_pa
     added_server = add_server(job)
     wait_until(lambda: "listens on" in added_server.read_log(), "the server has started")
     signal_pids(coordinator_pids, SIGCONT)
-    assert added_server.wait_for_exit() == 1
-    assert str(path) in added_server.read_log()
-
-    shutil.rmtree(tmp_path / "added")
-    add_server(job)
+    if find_file is find_first_segment:
+        assert added_server.wait_for_exit() == 1
+        assert str(path) in added_server.read_log()
+        shutil.rmtree(tmp_path / "added")
+        added_server = add_server(job)
+    else:  # A damaged checkpoint costs only its replica.
+        wait_until(lambda: f"{path} is corrupt" in added_server.read_log(), "the file is named")
     wait_for_added_replicas(job)
+    assert added_server.is_running()
     job.check_replicas_match()
     job.finish()

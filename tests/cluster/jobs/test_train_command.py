@@ -209,12 +209,13 @@ def test_foreign_cluster_directory_is_not_deleted(tmp_path):
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_a_command_that_ends_during_planning_can_be_repeated(start_train, tmp_path, signal_number):
     marker = str(uuid.uuid4())
-    # The planning reads every validation row.
-    train = start_train("--data", "synthetic:rows=100", "--validation", f"synthetic:rows={10**10}",
-                        environment={"TEST_MARKER": marker})
-    train.wait_until((tmp_path / "out" / "cluster" / "etcd-0").exists, "the start of the nodes")
-    train.send_signal(signal_number)
-    assert train.wait_for_exit() == -signal_number
+    # The planning waits for a store that never answers.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        train = start_train("--data", f"http://127.0.0.1:{listener.getsockname()[1]}/rows.svm",
+                            environment={"TEST_MARKER": marker})
+        train.wait_until((tmp_path / "out" / "cluster" / "etcd-0").exists, "the start of the nodes")
+        train.send_signal(signal_number)
+        assert train.wait_for_exit() == -signal_number
     wait_until(lambda: not find_marked_processes(marker), "the end of the nodes")
     start_train(*make_job_arguments(clock_count=2)).wait_for_success()
     check_job_result(tmp_path / "out", clock_count=2)
