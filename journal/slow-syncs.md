@@ -12,3 +12,4 @@ etcd makes its system calls directly, and was not delayed. The machine had a loa
 | `test_initial_model_that_cannot_fit_pauses_the_job_at_its_start` | The resumed job paused for disk space again while replicas were moving to the added servers | **Open:** [resumed-job-pauses-during-moves](bugs/resumed-job-pauses-during-moves.md) |
 
 The three changed tests then passed twice with the delays and twice without.
+An independent review by reading found them as strict, after two small corrections (model-labelled).

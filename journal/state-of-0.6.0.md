@@ -5,7 +5,7 @@
 ## Not checked
 
 - No fix has run on separate machines, and the deep night has not been repeated. Of the fixes, only [`train`'s privacy](local-cluster-owner.md) was timed against the earlier code.
-- The mutations, the fuzzers, `tools/check-threads`, most of `tools/check-history` and 100,000 seeds have not run on this code. "Results" in `docs/testing.md` and `docs/quality.md` are those of 0.5.0.
+- The mutations, the fuzzers, `tools/check-threads` and most of `tools/check-history` have not run on this code. `docs/quality.md` and most of "Results" in `docs/testing.md` are of 0.5.0.
 - Each large group of fixes had an independent test. These later fixes had none: the repairs that those tests led to, fleet scoring, `dcn` with heavy labels, and the escaping of names.
 - There are no fixtures of 0.5.0's unfinished jobs and snapshots. Upgrades were tested with a real build of it.
 - The gate's table has 4 published nights among 166 broken ones, and none refused among 180 sound ones. A custom job's validation was measured at 5M rows, not 50M.

@@ -4,8 +4,8 @@
 - **Severity:** 3
 - **Area:** Jobs
 - **Found by:** `simulate`, in one of 100,000 seeds
-- **Test:** `tests/cluster/workers/test_simulation_seeds.py::test_four_jobs_of_one_worker_meet_the_liveness_timeout` (expected to fail)
-- **Known issue:** Seed 79173 of the simulation fails, because four jobs that all advance share one timeout. The product is not affected.
+- **Test:** none; its seeds are in `tests/cluster/workers/test_simulation_seeds.py`, but no longer reach it
+- **Known issue:** A seed of the simulation can fail because four jobs that all advance share one timeout. The product is not affected.
 
 Seed 79173 runs four jobs on one worker, and its faults stop during the first. The second and third take about 45 s each, and commits are steady until the end.
 `kLivenessTimeout`, 180 s, covers all remaining jobs together, and expires in the last clock of the fourth.

@@ -4,7 +4,7 @@
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** `simulate`, in two of 100,000 seeds
-- **Test:** `tests/cluster/workers/test_simulation_seeds.py::test_delayed_hello_does_not_supersede_a_live_server` (expected to fail)
+- **Test:** none; its seeds are in `tests/cluster/workers/test_simulation_seeds.py`, but no longer reach it
 - **Known issue:** A server that has restarted at a new address during a network partition can exit with "another server named ... has started", although no other runs. Restart it, as the systemd unit does. This has only been simulated.
 
 In seeds 47064 and 78712, a server sends its hello, loses power and restarts at another address. The network delivers the hello seconds later, after the successor's.

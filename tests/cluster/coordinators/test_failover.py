@@ -55,7 +55,8 @@ def test_kill_and_pause_of_the_active_machine(start_job, roles):
     pids = job.signal_processes(roles, index, SIGSTOP)
     # Commits that a slow disk has delayed could otherwise pass for new ones.
     job.train.wait_for_status(
-        lambda status: find_server(status, f"server-{index}")["replica_count"] == 0, "the eviction")
+        lambda status: find_server(status, f"server-{index}").get("replica_count") == 0,
+        "the eviction")
     status = job.wait_for_new_clock()
     assert find_server(status, f"server-{index}")["replica_count"] == 0
     if "coordinator" in roles:
@@ -324,6 +325,6 @@ def test_case_16_flipped_bit_affects_only_its_server(start_job, add_server, tmp_
     else:  # A damaged checkpoint costs only its replica.
         wait_until(lambda: f"{path} is corrupt" in added_server.read_log(), "the file is named")
     wait_for_added_replicas(job)
-    assert added_server.is_running()
     job.check_replicas_match()
+    assert added_server.is_running()
     job.finish()

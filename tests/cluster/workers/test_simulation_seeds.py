@@ -1,8 +1,4 @@
-"""Seeds of the simulation, beyond those that ctest runs, which have shown a bug.
-
-Any change of the product's messages or timing changes a seed's run. A seed of an open bug can then
-miss that bug, so its expected failure is not strict.
-"""
+"""Seeds of the simulation, beyond those that ctest runs, which have shown a bug."""
 
 import subprocess
 from pathlib import Path
@@ -39,21 +35,21 @@ def test_checkpoints_with_one_row_per_chunk_do_not_pause_a_job_that_fits():
         assert_seed_passes(seed)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/shard-moves-to-temporary-server-names.md")
-@pytest.mark.parametrize("seed", [27672, 75892, 83773])
-def test_job_continues_after_server_names_are_restored(seed):
+# These showed open bugs, but other changes have since altered their runs. Any change of the
+# product's messages or timing can do so.
+@pytest.mark.parametrize("seed", [27672, 75892, 83773, 47064, 78712, 79173])
+def test_seed_that_no_longer_reaches_its_bug_passes(seed):
     assert_seed_passes(seed)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/stale-hello-supersedes-live-server.md")
-@pytest.mark.parametrize("seed", [47064, 78712])
-def test_delayed_hello_does_not_supersede_a_live_server(seed):
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/simulated-server-keeps-files.md")
+@pytest.mark.parametrize("seed", [14692, 19201, 30434, 34069, 50217])
+def test_servers_delete_the_files_of_an_ended_job(seed):
     assert_seed_passes(seed)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="journal/bugs/simulation-deadline-spans-four-jobs.md")
-def test_four_jobs_of_one_worker_meet_the_liveness_timeout():
-    assert_seed_passes(79173)
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/simulated-replica-waits-for-slices.md")
+def test_replica_does_not_wait_for_slices_for_ever():
+    assert_seed_passes(93305)
