@@ -214,13 +214,16 @@ void CheckpointManager::write_chunk(Write& write, const ShardScan::Chunk& chunk)
   const protocol::ShardId shard = write.replica->get_shard();
   write.chain.row_bytes += chunk.packed_rows.size();
   write.is_writing = true;
+  pending_bytes_ += chunk.packed_rows.size();
   pacer_.start_chunk(chunk.packed_rows.size(), wal_.get_written_bytes());
   context_.run_in_background(
       [this, shard, &write, chunk] {
         return directory_.write_chunk(shard, chunk, write.writer, write.keeps_spare);
       },
-      [this, shard, &write, is_last = chunk.is_last, start_time = context_.now()] {
+      [this, shard, &write, is_last = chunk.is_last, byte_count = chunk.packed_rows.size(),
+       start_time = context_.now()] {
         write.is_writing = false;
+        pending_bytes_ -= byte_count;
         pacer_.finish_chunk(start_time, context_.now());
         disk_budget_.record_checkpoint_progress(shard, write.writer.get_offset());
         is_last ? finish_write(write) : continue_write(write);

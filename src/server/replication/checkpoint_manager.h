@@ -61,6 +61,8 @@ class CheckpointManager {
   base::Duration get_age(protocol::ShardId shard) const;
   // Returns the longest time for which a write has made no progress.
   base::Duration get_stall_duration() const;
+  // Returns the size of the chunks that are being written.
+  uint64_t get_pending_bytes() const { return pending_bytes_; }
 
   // Returns the most that a base of the replica takes on disk.
   uint64_t estimate_base_bytes(const Replica& replica) const;
@@ -113,6 +115,7 @@ class CheckpointManager {
   bool is_open_ = false;
   bool is_pacing_enabled_ = false;
   CheckpointPacer pacer_;
+  uint64_t pending_bytes_ = 0;
   std::set<protocol::ShardId> stored_shards_;
   std::set<protocol::ShardId> unloaded_shards_;
   std::set<protocol::ShardId> busy_shards_;

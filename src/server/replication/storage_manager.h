@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "server/replication/checkpoint_delay_detector.h"
 #include "server/replication/checkpoint_manager.h"
 #include "server/replication/replica_set.h"
 #include "server/replication/stage_admission.h"
@@ -102,6 +103,8 @@ class StorageManager {
   StageAdmission admission_{context_, replicas_.get_memory(), disk_budget_};
   WriteAheadLog wal_;
   CheckpointManager checkpoints_;
+  CheckpointDelayDetector delay_detector_{context_.now()};
+  bool is_delayed_by_checkpoint_ = false;
 
   bool is_replaying_ = false;  // Set once all checkpoints are loaded.
   bool retains_heap_ = false;
