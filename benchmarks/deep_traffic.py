@@ -9,6 +9,9 @@ of the embeddings. The part `total` has the default network, and `dense` is thei
 The part `replay` is `total` with workers that only pull and push the recorded keys of its units and
 the dense rows. They are much cheaper, so that one machine can push as often as a fleet. Add
 --compute-time-ms to emulate their computation.
+The part `share` gives two servers the tables and the messages of two of the job's 24 servers: a
+twelfth of the keys of each run, of the dense rows and of the 477M rows. It first inserts 70% of
+its keys, and then measures --rows of the whole job, at --rate. It ignores --servers.
 Other arguments are passed to `train`.
 """
 
@@ -37,7 +40,14 @@ NEW_KEYS_PER_EXAMPLE = 0.16
 # N rows have about KEY_COEFFICIENT * N ** KEY_EXPONENT distinct keys, for N from 1e5 to 1e7.
 KEY_COEFFICIENT = 68
 KEY_EXPONENT = 0.767
-PARTS = ["sparse", "total", "replay"]
+PARTS = ["sparse", "total", "replay", "share"]
+# The part `share` has one of this many pairs of servers.
+SERVER_PAIR_COUNT = 12
+SHARE_SHARD_COUNT = 12
+SHARE_KEY_SPACE_SIZE = 45_000_000
+SHARE_INITIAL_KEY_COUNT = 31_500_000
+KEYS_PER_EXAMPLE = 5.9
+UNITS_PER_WINDOW = 400
 # As in src/models/dcn/planner.cc. Servers start the pulls of a job with windows without delay.
 REPLAY_TABLES = [
     "embeddings:float32:16:rowwise-adagrad:initial_stddev=0.1:storage=float16",
@@ -134,7 +144,23 @@ def record_keys(data: str, run_size: int, path: Path) -> int:
     return int(path.with_suffix(".count").read_text())
 
 
+def count_share_keys(run_size: int) -> int:
+    """Returns the keys of a unit of the part `share`."""
+    return round(KEYS_PER_EXAMPLE * run_size / SERVER_PAIR_COUNT)
+
+
+def list_custom_options(arguments: argparse.Namespace, worker: list[object]) -> list[str]:
+    return ["--model=custom", *(f"--table={table}:wire={arguments.wire}" for table in REPLAY_TABLES),
+            f"--worker-command=exec {shlex.join(map(str, worker))}", "--no-in-flight-limit"]
+
+
 def list_job_options(arguments: argparse.Namespace, part: str) -> list[str]:
+    if part == "share":
+        interval_us = round(1e6 * arguments.workers * arguments.run_size / arguments.rate)
+        return [*list_custom_options(arguments, [
+            arguments.binary.with_name("deep_share_worker"), count_share_keys(arguments.run_size),
+            SHARE_KEY_SPACE_SIZE, SHARE_INITIAL_KEY_COUNT, interval_us]),
+            f"--shards={SHARE_SHARD_COUNT}", f"--partitions={UNITS_PER_WINDOW}", "--clocks=10000"]
     distinct_row_count = (NEW_KEYS_PER_EXAMPLE * arguments.rows / KEY_COEFFICIENT) ** (
         1 / KEY_EXPONENT)
     row_count = max(round(distinct_row_count / arguments.run_size), 1) * arguments.run_size
@@ -143,27 +169,29 @@ def list_job_options(arguments: argparse.Namespace, part: str) -> list[str]:
         key_path = arguments.directory / f"deep-traffic-{row_count}-{arguments.run_size}.keys"
         worker = [arguments.binary.with_name("pull_push_worker"), key_path,
                   record_keys(data, arguments.run_size, key_path), 1]
-        return ["--model=custom",
-                *(f"--table={table}:wire={arguments.wire}" for table in REPLAY_TABLES),
-                f"--worker-command=exec {shlex.join(map(str, worker))}", "--no-in-flight-limit",
-                f"--partitions={4 * arguments.workers}", "--clocks=100000"]
+        return [*list_custom_options(arguments, worker), f"--partitions={4 * arguments.workers}",
+                "--clocks=100000"]
     return ["--model=dcn", f"--data={data}", "--order=time", f"--unit-size={arguments.run_size}",
             f"--epochs={min(JOB_ROW_COUNT // row_count, MAX_EPOCH_COUNT)}",
             *(["--cross-layers=0", "--hidden-units=1"] if part == "sparse" else [])]
 
 
-def measure_job(arguments: argparse.Namespace, train_arguments: list[str],
+def measure_job(arguments: argparse.Namespace, part: str, train_arguments: list[str],
                 directory: Path) -> np.ndarray[Any, Any]:
     """Returns the costs of an example."""
+    is_share = part == "share"
+    skipped_row_count = (SHARE_INITIAL_KEY_COUNT // count_share_keys(arguments.run_size)
+                         * arguments.run_size if is_share else 0)
     command = [arguments.binary, "train", "--tls", "--dashboard=off", f"--output={directory}/out",
-               f"--workers={arguments.workers}", f"--servers={arguments.servers}", *train_arguments]
+               f"--workers={arguments.workers}", f"--servers={2 if is_share else arguments.servers}",
+               *list_job_options(arguments, part), *train_arguments]
     traces = TraceReader(directory / "traces")
     with (directory / "log").open("w") as log_file, subprocess.Popen(
             command, stdout=log_file, stderr=log_file,
             env={**os.environ, "SPOTPS_TRACE_DIRECTORY": str(directory / "traces")}) as process:
 
         def sample_after_rows(row_count: int) -> Sample:
-            while traces.unit_count * arguments.run_size < row_count:
+            while traces.unit_count * arguments.run_size < skipped_row_count + row_count:
                 if process.poll() is not None:
                     sys.exit((directory / "log").read_text()[-4000:])
                 time.sleep(POLL_INTERVAL_SECONDS)
@@ -180,7 +208,8 @@ def measure_job(arguments: argparse.Namespace, train_arguments: list[str],
             process.terminate()
     print_latencies(first, last, traces, arguments.run_size)
     example_count = (last.unit_count - first.unit_count) * arguments.run_size
-    return np.asarray((last.totals - first.totals) / example_count)
+    pair_count = SERVER_PAIR_COUNT if is_share else 1
+    return np.asarray(pair_count * (last.totals - first.totals) / example_count)
 
 
 def main() -> None:
@@ -189,15 +218,16 @@ def main() -> None:
     parser.add_argument("--parts", nargs="+", choices=PARTS, default=PARTS[:2])
     parser.add_argument("--rows", type=float, default=1e7)
     parser.add_argument("--run-size", type=int, default=20_000, help="rows in a unit")
-    parser.add_argument("--wire", default="int2", help="of the tables of the part `replay`")
+    parser.add_argument("--wire", default="int2", help="of the parts `replay` and `share`")
+    parser.add_argument("--rate", type=float, default=2e7,
+                        help="the most examples in a second of the part `share`")
     arguments, train_arguments = parser.parse_known_args()
     arguments.directory.mkdir(parents=True, exist_ok=True)
     costs = {}
     for part in arguments.parts:
         print(f"{part}:", flush=True)
         with tempfile.TemporaryDirectory(prefix="run-", dir=arguments.directory) as directory:
-            costs[part] = measure_job(arguments, [*list_job_options(arguments, part),
-                                                  *train_arguments], Path(directory))
+            costs[part] = measure_job(arguments, part, train_arguments, Path(directory))
     if {"sparse", "total"} <= costs.keys():
         costs["dense"] = costs["total"] - costs["sparse"]
     print("example", *(f"{name:>10}" for name in COST_NAMES))

@@ -1,4 +1,7 @@
-# The worker programs of pull_push, large_table and fleet/huge_table.py.
+# The worker programs of pull_push, deep_traffic, large_table and fleet/huge_table.py.
+add_executable(deep_share_worker deep_share_worker.cc pull_push_loop.cc)
+target_link_libraries(deep_share_worker PRIVATE spotps_models)
+
 add_executable(huge_table_worker huge_table_worker.cc)
 target_link_libraries(huge_table_worker PRIVATE spotps_models)
 

@@ -13,7 +13,6 @@ using Clock = std::chrono::steady_clock;
 
 constexpr TableId kTable = 0;
 constexpr TableId kDenseTable = 1;
-constexpr size_t kDenseRowCount = 36;
 
 struct StartedUnit {
   Unit unit;
@@ -22,7 +21,7 @@ struct StartedUnit {
 
 Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
                  uint32_t pipeline_depth, std::chrono::nanoseconds unit_interval,
-                 float first_gradient) {
+                 float first_gradient, size_t dense_row_count) {
   const JobInfo& job = worker.get_job();
   std::vector<uint64_t> keys(key_count);
   std::vector<float> rows(key_count * job.tables[kTable].dimension);
@@ -30,11 +29,11 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
   for (size_t index = 0; index < rows.size(); index += job.tables[kTable].dimension)
     gradients[index] = first_gradient;
   std::vector<TableKeys> requests = {{kTable, keys}};
-  std::vector<uint64_t> dense_keys(kDenseRowCount);
+  std::vector<uint64_t> dense_keys(dense_row_count);
   std::vector<float> dense_rows;
   if (job.tables.size() > kDenseTable) {
     std::iota(dense_keys.begin(), dense_keys.end(), 0);
-    dense_rows.resize(kDenseRowCount * job.tables[kDenseTable].dimension);
+    dense_rows.resize(dense_row_count * job.tables[kDenseTable].dimension);
     requests.push_back({kDenseTable, dense_keys});
   }
   const std::vector<float> dense_gradients(dense_rows.size(), 1);
@@ -73,10 +72,11 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
 }  // namespace
 
 Status run_pull_push_worker(size_t key_count, const KeySource& read_keys, uint32_t pipeline_depth,
-                            std::chrono::nanoseconds unit_interval, float first_gradient) {
+                            std::chrono::nanoseconds unit_interval, float first_gradient,
+                            size_t dense_row_count) {
   Result<Worker> worker = Worker::connect({.pipeline_depth = pipeline_depth});
   Status status = worker.ok() ? run_units(*worker, key_count, read_keys, pipeline_depth,
-                                          unit_interval, first_gradient)
+                                          unit_interval, first_gradient, dense_row_count)
                               : worker.status();
   if (status.ok()) status = worker->finish();
   return status.code() == ErrorCode::kAborted ? Status() : status;
