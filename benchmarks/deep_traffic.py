@@ -150,7 +150,8 @@ def count_share_keys(run_size: int) -> int:
 
 
 def list_custom_options(arguments: argparse.Namespace, worker: list[object]) -> list[str]:
-    return ["--model=custom", *(f"--table={table}:wire={arguments.wire}" for table in REPLAY_TABLES),
+    return ["--model=custom",
+            *(f"--table={table}:wire={arguments.wire}" for table in REPLAY_TABLES),
             f"--worker-command=exec {shlex.join(map(str, worker))}", "--no-in-flight-limit"]
 
 
@@ -180,10 +181,11 @@ def measure_job(arguments: argparse.Namespace, part: str, train_arguments: list[
                 directory: Path) -> np.ndarray[Any, Any]:
     """Returns the costs of an example."""
     is_share = part == "share"
-    skipped_row_count = (SHARE_INITIAL_KEY_COUNT // count_share_keys(arguments.run_size)
-                         * arguments.run_size if is_share else 0)
+    skipped_rows = (SHARE_INITIAL_KEY_COUNT // count_share_keys(arguments.run_size)
+                    * arguments.run_size if is_share else 0)
     command = [arguments.binary, "train", "--tls", "--dashboard=off", f"--output={directory}/out",
-               f"--workers={arguments.workers}", f"--servers={2 if is_share else arguments.servers}",
+               f"--workers={arguments.workers}",
+               f"--servers={2 if is_share else arguments.servers}",
                *list_job_options(arguments, part), *train_arguments]
     traces = TraceReader(directory / "traces")
     with (directory / "log").open("w") as log_file, subprocess.Popen(
@@ -191,7 +193,7 @@ def measure_job(arguments: argparse.Namespace, part: str, train_arguments: list[
             env={**os.environ, "SPOTPS_TRACE_DIRECTORY": str(directory / "traces")}) as process:
 
         def sample_after_rows(row_count: int) -> Sample:
-            while traces.unit_count * arguments.run_size < skipped_row_count + row_count:
+            while traces.unit_count * arguments.run_size - skipped_rows < row_count:
                 if process.poll() is not None:
                     sys.exit((directory / "log").read_text()[-4000:])
                 time.sleep(POLL_INTERVAL_SECONDS)

@@ -9,68 +9,15 @@
 #include <bit>
 #include <cmath>
 #include <cstring>
-#include <limits>
 
-#include "base/hash.h"
 #include "base/vectorize.h"
+#include "protocol/dithered_lanes.h"
 #include "protocol/max_magnitude.h"
 
 namespace spotps::protocol {
 namespace {
 
-using Plane = uint16_t;
-constexpr size_t kLaneCount = 16;
-// Codes and offsets are fixed-point numbers, in steps, with this many fractional bits.
-constexpr int kFractionBitCount = 8;
-constexpr int kHalfStep = 1 << (kFractionBitCount - 1);
-
-constexpr int kScaleShift = 21;  // From the bits of a float32.
-constexpr int32_t kScaleBias = std::bit_cast<int32_t>(0x1p-32F) >> kScaleShift;
-constexpr uint8_t kNanScale = 255;
-static_assert(std::bit_cast<float>((kNanScale - 1 + kScaleBias) << kScaleShift) ==
-              kMaxDitheredMagnitude);
-
-// The product of a random number and an odd factor is as uniform as that number.
-constexpr auto kRandomFactors = [] {
-  std::array<uint16_t, kLaneCount> factors{};
-  for (size_t lane = 0; lane < kLaneCount; ++lane) factors[lane] = base::mix64(lane) | 1;
-  return factors;
-}();
-
-constexpr auto kScaleValues = [] {
-  std::array<float, kNanScale + 1> values{};
-  for (int scale = 1; scale < kNanScale; ++scale)
-    values[scale] = std::bit_cast<float>((scale + kScaleBias) << kScaleShift);
-  values[kNanScale] = std::numeric_limits<float>::quiet_NaN();
-  return values;
-}();
-
-// max_bits are those of a group's largest magnitude.
-uint8_t choose_scale(int32_t max_bits) {
-  if (max_bits > std::bit_cast<int32_t>(kMaxDitheredMagnitude)) return kNanScale;
-  const int32_t scale = ((max_bits + (1 << kScaleShift) - 1) >> kScaleShift) - kScaleBias;
-  return std::max(scale, max_bits == 0 ? 0 : 1);
-}
-
-// Returns the fixed-point number that a group's scale stands for.
-constexpr int get_fixed_limit(uint32_t bit_count) { return ((1 << bit_count) - 1) * kHalfStep; }
-
-// Yields one random number for each kLaneCount values of a row.
-class RowRandom {
- public:
-  explicit RowRandom(uint64_t seed) : state_(base::mix64(seed) | 1) {}
-
-  uint16_t draw_number() { return (state_ *= 0xd1342543de82ef95) >> 48; }
-
-  // Returns a number in [-0.5, 0.5) from other bits of the last draw. Added to a value, it removes
-  // the bias of the conversion to fixed point.
-  float get_fraction() const {
-    return static_cast<float>(static_cast<int32_t>(state_ >> 16)) * 0x1p-32F;
-  }
-
- private:
-  uint64_t state_;
-};
+using namespace dithered;
 
 // The operations on kLaneCount values.
 struct PortableLanes {
@@ -241,12 +188,11 @@ void encode_group(const float* values, size_t count, uint32_t bit_count, RowRand
   const uint8_t scale = choose_scale(Lanes::find_max_bits(values, count));
   *output++ = std::byte{scale};
   const size_t lane_bytes = bit_count * sizeof(Plane);
-  const bool has_codes = scale != 0 && scale != kNanScale;
   const float factor =
-      has_codes ? static_cast<float>(get_fixed_limit(bit_count)) / kScaleValues[scale] : 0;
+      has_codes(scale) ? static_cast<float>(get_fixed_limit(bit_count)) / kScaleValues[scale] : 0;
   for (size_t index = 0; index < count; index += kLaneCount, output += lane_bytes) {
     const uint16_t number = random.draw_number();
-    if (has_codes) {
+    if (has_codes(scale)) {
       Lanes::encode_lanes(values + index, factor, random.get_fraction(), number, bit_count, output);
     } else {
       std::fill_n(output, lane_bytes, std::byte{0});

@@ -46,6 +46,10 @@ void assign_rows(const protocol::Block& block, size_t first_index,
   }
 }
 
+uint64_t derive_table_seed(uint64_t rounding_seed, uint32_t table) {
+  return base::mix64(rounding_seed + table);
+}
+
 // Widened copies of narrow rows, in batches that stay in the cache.
 class WideRows {
  public:
@@ -101,6 +105,8 @@ void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
   } else {
     std::fill_n(rows.begin(), hashes.size(), nullptr);
   }
+  if (const EmbeddingKernel* const embedding = schema_.find_embedding_kernel(block))
+    return embedding->read_rows(block, first_index, hashes, rows.data(), block_reply);
   const protocol::RowLayout& layout = schema_.get_kernel(block.table).get_layout();
   if (!layout.is_narrow)
     return schema_.read_rows(block, first_index, hashes, {rows.data(), hashes.size()}, block_reply);
@@ -159,7 +165,7 @@ void ShardRows::modify_wide_rows(uint32_t table, std::span<const uint64_t> hashe
   const protocol::RowLayout& layout = schema_.get_kernel(table).get_layout();
   if (!layout.is_narrow) return modify_rows(table, hashes, modify_batch);
   WideRows wide(layout, std::min(hashes.size(), RowTable::kMaxBatchSize));
-  const uint64_t table_seed = base::mix64(rounding_seed + table);
+  const uint64_t table_seed = derive_table_seed(rounding_seed, table);
   std::array<uint16_t, RowTable::kMaxBatchSize> new_indexes;
   modify_rows(table, hashes, [&](const RowBatch& batch) {
     auto new_index = batch.new_indexes.begin();
@@ -188,6 +194,12 @@ void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
     return modify_rows(block.table, hashes, [&](const RowBatch& batch) {
       assign_rows(block, first_index + batch.first_index, make_part_layout(kernel.get_layout()),
                   /*rule_version=*/0, batch);
+    });
+  }
+  if (const EmbeddingKernel* const embedding = schema_.find_embedding_kernel(block)) {
+    return modify_rows(block.table, hashes, [&](const RowBatch& batch) {
+      embedding->apply_updates(block, first_index + batch.first_index, batch, staleness_fraction,
+                               derive_table_seed(rounding_seed, block.table));
     });
   }
   modify_wide_rows(block.table, hashes, rounding_seed, [&](const RowBatch& batch) {

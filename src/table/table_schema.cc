@@ -104,6 +104,7 @@ TableSchema::TableSchema(const pb::JobSpec& spec)
     compact_kernels_.push_back(table.blends_updates()
                                    ? std::make_unique<CompactKernel>(table, *kernels_.back())
                                    : nullptr);
+    embedding_kernels_.push_back(EmbeddingKernel::create(table, *kernels_.back()));
     window_optimizers_.push_back(protocol::is_windowed(table.optimizer())
                                      ? std::make_unique<WindowOptimizer>(spec, table)
                                      : nullptr);

@@ -6,6 +6,7 @@
 #include "protocol/job.pb.h"
 #include "protocol/slice.h"
 #include "table/compact_kernel.h"
+#include "table/embedding_kernel.h"
 #include "table/quantized_kernel.h"
 #include "table/row_kernel.h"
 #include "table/window_optimizer.h"
@@ -28,6 +29,12 @@ class TableSchema {
   // Returns nullptr unless the table's optimizer is windowed.
   const WindowOptimizer* find_window_optimizer(uint32_t table) const {
     return window_optimizers_[table].get();
+  }
+
+  // Returns nullptr unless it has the operation of header.
+  const EmbeddingKernel* find_embedding_kernel(const protocol::BlockHeader& header) const {
+    return protocol::is_dithered(header.operation) ? embedding_kernels_[header.table].get()
+                                                   : nullptr;
   }
 
   // Returns the size of the reply to a slice of a pull, or kInvalidArgument.
@@ -69,6 +76,7 @@ class TableSchema {
   std::vector<pb::TableSpec> table_specs_;
   std::vector<std::unique_ptr<RowKernel>> kernels_;
   std::vector<std::unique_ptr<CompactKernel>> compact_kernels_;  // nullptr without blends_updates.
+  std::vector<std::unique_ptr<EmbeddingKernel>> embedding_kernels_;
   std::vector<std::unique_ptr<QuantizedKernel>> quantized_kernels_;
   std::vector<std::unique_ptr<WindowOptimizer>> window_optimizers_;
 };
