@@ -13,6 +13,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr TableId kTable = 0;
 constexpr TableId kDenseTable = 1;
+// A paced worker catches up on at most this much delay.
+constexpr Clock::duration kMaxLag = std::chrono::milliseconds(100);
 
 struct StartedUnit {
   Unit unit;
@@ -48,8 +50,8 @@ Status run_units(Worker& worker, size_t key_count, const KeySource& read_keys,
       unit = worker.try_next_unit();
     }
     if (unit) {
-      if (next_start_time == Clock::time_point()) next_start_time = Clock::now();
-      next_start_time += unit_interval;
+      const auto max_lag = next_start_time == Clock::time_point() ? Clock::duration() : kMaxLag;
+      next_start_time = std::max(next_start_time, Clock::now() - max_lag) + unit_interval;
       const uint64_t unit_index = unit->get_clock() * job.partition_count + unit->get_partition();
       RETURN_IF_ERROR(read_keys(unit->get_clock(), unit_index, keys));
       ASSIGN_OR_RETURN(std::vector<PendingPull> pulls, unit->start_pulls(requests));
