@@ -22,6 +22,8 @@ constexpr uint64_t kEmptyHash = UINT64_MAX;
 constexpr size_t kBucketSlotCount = 4;
 // Zen 3 drops prefetches while about this many cache misses are outstanding.
 constexpr size_t kPrefetchDistance = 24;
+// Lookups with this many hashes for each entry of the directory find each page only once.
+constexpr size_t kMinDenseRangeHashCount = 8;
 constexpr int kMaxProbePassCount = 3;
 constexpr size_t kMaxLoadPercent = 80;
 constexpr size_t kMaxInitialLoadPercent = 70;
@@ -270,7 +272,7 @@ inline const OrderedHashMap::PageView& OrderedHashMap::find_page(uint64_t hash) 
 }
 
 void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte** payloads) const {
-  if (pages_.empty()) {
+  if (pages_.empty() || hashes.empty()) {
     std::fill_n(payloads, hashes.size(), nullptr);
     return;
   }
@@ -279,21 +281,42 @@ void OrderedHashMap::find_payloads(std::span<const uint64_t> hashes, std::byte**
   });
 }
 
+// The fewer instructions are between two prefetches, the more page walks overlap. probe_buckets
+// repeats the prefetches, in case the processor has dropped them.
 template <typename Record>
-[[gnu::flatten]] void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
-                                                          std::byte** __restrict payloads) const {
-  std::array<Record*, kMaxBatchSize> buckets;
+bool OrderedHashMap::prefetch_home_buckets(std::span<const uint64_t> hashes,
+                                           Record** __restrict buckets) const {
+  const auto get_bucket = [](const PageView& view, uint64_t hash) {
+    return reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hash);
+  };
   bool includes_last_page = false;
-  // The shorter this loop is, the more page walks overlap. probe_buckets repeats the prefetches, in
-  // case the processor has dropped them.
+  const size_t range_count = multiply_high(hashes.back() - hashes.front(), range_count_);
+  if (hashes.size() < range_count * kMinDenseRangeHashCount) {
+    // The end of a page's hashes would be an unpredictable branch.
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      const PageView& view = find_page(hashes[index]);
+      includes_last_page |= view.max_hash == kEmptyHash;
+      buckets[index] = get_bucket(view, hashes[index]);
+    }
+    for (const Record* bucket : std::span(buckets, hashes.size())) prefetch_bucket(bucket);
+    return includes_last_page;
+  }
   for (size_t index = 0; index < hashes.size();) {
     const PageView view = find_page(hashes[index]);
     includes_last_page |= view.max_hash == kEmptyHash;
     do {
-      buckets[index] = reinterpret_cast<Record*>(view.slots) + view.get_home_slot(hashes[index]);
+      buckets[index] = get_bucket(view, hashes[index]);
       prefetch_bucket(buckets[index]);
     } while (++index < hashes.size() && view.contains_hash(hashes[index]));
   }
+  return includes_last_page;
+}
+
+template <typename Record>
+[[gnu::flatten]] void OrderedHashMap::find_typed_payloads(std::span<const uint64_t> hashes,
+                                                          std::byte** __restrict payloads) const {
+  std::array<Record*, kMaxBatchSize> buckets;
+  const bool includes_last_page = prefetch_home_buckets(hashes, buckets.data());
   std::array<uint32_t, kMaxBatchSize> indexes;
   size_t unfinished_count = 0;
   visit_matcher<Record>([&](auto match_bucket) {

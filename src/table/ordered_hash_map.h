@@ -72,6 +72,9 @@ class OrderedHashMap {
   const PageView& find_page(uint64_t hash) const;
   void update_directory(uint64_t min_hash, uint64_t max_hash);
 
+  // Stores the home bucket of hashes[i] in buckets[i]. Returns whether one is in the last page.
+  template <typename Record>
+  bool prefetch_home_buckets(std::span<const uint64_t> hashes, Record** buckets) const;
   template <typename Record>
   void find_typed_payloads(std::span<const uint64_t> hashes, std::byte** payloads) const;
   template <typename Record>

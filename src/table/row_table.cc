@@ -32,6 +32,19 @@ void prefetch_row(const std::byte* row, size_t row_bytes) {
   prefetch_to_l2(row + last_offset);
 }
 
+// The fewer instructions are between two prefetches, the more page walks overlap.
+void prefetch_rows(std::span<const std::byte* const> rows, size_t row_bytes) {
+  if (row_bytes > base::kCacheLineBytes) {
+    for (const std::byte* const row : rows) prefetch_row(row, row_bytes);
+    return;
+  }
+#pragma GCC unroll 2
+  for (const std::byte* const row : rows) {
+    prefetch_to_l2(row);
+    prefetch_to_l2(row + row_bytes - 1);
+  }
+}
+
 // A branch on absent rows would be unpredictable.
 const std::byte* replace_null(const std::byte* pointer, const void* replacement) {
   return std::bit_cast<const std::byte*>(
@@ -51,16 +64,18 @@ void RowTable::find_rows(std::span<const uint64_t> hashes, std::byte** rows) con
   if (!has_wide_rows()) return;
   static constexpr std::array<std::byte, 4 * base::kCacheLineBytes> kZeros = {};
   const size_t row_bytes = row_bytes_;
-  for (std::byte*& row : std::span(rows, hashes.size())) {
-    row = load_unaligned<std::byte*>(replace_null(row, &kZeros));
-    prefetch_row(replace_null(row, &kZeros), row_bytes);
+  std::array<const std::byte*, kMaxBatchSize> address_storage;
+  const std::span addresses = std::span(address_storage).first(hashes.size());
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    rows[index] = load_unaligned<std::byte*>(replace_null(rows[index], &kZeros));
+    addresses[index] = replace_null(rows[index], &kZeros);
   }
+  prefetch_rows(addresses, row_bytes);
   // Zen 3 drops most of those prefetches. Their misses overlap in the loop below, but not in a
   // kernel's longer one. Zen 5 keeps them, and would lose 2 ns for each row.
   if (base::has_avx512()) return;
   const size_t last_offset = std::min(row_bytes, kZeros.size()) - 1;
-  for (const std::byte* row : std::span(rows, hashes.size())) {
-    row = replace_null(row, &kZeros);
+  for (const std::byte* const row : addresses) {
     asm volatile("" : : "r"(row[0]), "r"(row[last_offset / 2]), "r"(row[last_offset]));
   }
 }
