@@ -1,10 +1,14 @@
-# A simulated replica requests two missing slices for ever
+# A returning server waits for the reply to a lost slice request
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** `simulate`, in one of 100,000 seeds
-- **Test:** `tests/cluster/workers/test_simulation_seeds.py::test_replica_does_not_wait_for_slices_for_ever` (expected to fail)
-- **Known issue:** In 1 of 100,000 simulated runs, a replica keeps requesting two slices from its partner, and redundancy is not restored. This has only been simulated.
+- **Test:** `tests/simulation/restart_test.cc` (`ALostSliceRequestIsRepeated`)
 
-The run reports no wrong value. The cause has not been traced, nor whether it came with the replay's discarding of slices in [stale-wal-blocks-returning-server](stale-wal-blocks-returning-server.md).
+In seed 93305 a server returned with an old disk, and asked the log-only holder for the slices of six shards. The network dropped one request. The other five shards were reported
+as unrecoverable, but the coordinator waits for a verdict on all six, so no shard was copied before the restart's timeout.
+
+**Cause:** only a whole connection timed out, and the repeated requests of the five shards kept it active. The replay's discarding of slices had no part in it.
+
+**Fix:** a request is repeated once its source has answered a later one and the reply timeout has passed. It has only been simulated; TCP loses no single message.

@@ -1,10 +1,13 @@
-# A simulated server keeps a file after its job has ended
+# A server keeps the temporary copy of its name after a crash
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** `simulate`, in five of 100,000 seeds
-- **Test:** `tests/cluster/workers/test_simulation_seeds.py::test_servers_delete_the_files_of_an_ended_job` (expected to fail)
-- **Known issue:** In 5 of 100,000 simulated runs, a server keeps a file after its job has ended. This has only been simulated.
+- **Test:** `tests/cluster/servers/test_server_identity.py::test_start_deletes_the_temporary_files_of_a_crash`
 
-The cause has not been traced. All five seeds have faults of server names. The simulation's renamed disks have lately begun to write `server-name`, so the file may be its temporary copy, and no file of a job.
+All five seeds reported a file that outlived its job. It was `server-name.tmp`, and no file of a job.
+
+**Cause:** a crash had interrupted the recording of the name, and the job ended before a later process repeated it. `ended-jobs` is written in the same way.
+
+**Fix:** a server deletes both temporary files at its start. The simulation calls the same function, and its check is unchanged.

@@ -117,6 +117,7 @@ Status run_server(const ServerArguments& arguments) {
   // The previous process may still be exiting.
   ASSIGN_OR_RETURN(const base::DirectoryLock lock,
                    base::DirectoryLock::acquire(data_directory, rpc::kReassignmentDeadline));
+  RETURN_IF_ERROR(server::remove_temporary_files(*file_system, data_directory));
 
   net::EventLoop loop;
   net::LockingExecutor executor(loop, arguments.server.compute_pool.thread_count);

@@ -7,11 +7,23 @@
 namespace spotps::server {
 namespace {
 
+constexpr const char* kServerNameFileName = "server-name";
+
 std::string get_name_path(const std::string& data_directory) {
-  return data_directory + "/server-name";
+  return data_directory + "/" + kServerNameFileName;
 }
 
 }  // namespace
+
+Status remove_temporary_files(base::FileSystem& file_system, const std::string& data_directory) {
+  ASSIGN_OR_RETURN(const auto entries, file_system.list_directory(data_directory));
+  for (const std::string file_name : {kServerNameFileName, kEndedJobsName}) {
+    const std::string entry = file_name + ".tmp";  // See write_file_atomically.
+    if (std::ranges::count(entries, entry) > 0)
+      RETURN_IF_ERROR(file_system.remove_path(fmt::format("{}/{}", data_directory, entry)));
+  }
+  return {};
+}
 
 Result<ServerName> resolve_server_name(base::FileSystem& file_system,
                                        const std::string& data_directory,

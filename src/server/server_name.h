@@ -17,6 +17,10 @@ struct ServerName {
   std::vector<uint64_t> stored_job_ids;
 };
 
+// Deletes the temporary files that a crash has left at the top of data_directory. Requires that no
+// server is running on it.
+Status remove_temporary_files(base::FileSystem& file_system, const std::string& data_directory);
+
 // Returns the recorded name, else requested_name unless it is empty, else default_name. Records the
 // name if data_directory has no job files. Returns kFailedPrecondition if requested_name differs
 // from the recorded name.

@@ -10,10 +10,10 @@
 namespace spotps::simulation {
 namespace {
 
-ClusterShape make_shape() {
+ClusterShape make_shape(uint32_t shard_count = 6) {
   ClusterShape shape{.server_count = 4,
                      .worker_count = 2,
-                     .shard_count = 6,
+                     .shard_count = shard_count,
                      .partition_count = 2,
                      .clock_count = 170,
                      .compute_time = 500ms};
@@ -154,6 +154,30 @@ TEST_F(RestartTest, ANoticeOfAnotherServerEndsTheWaitAndDrainsThatServer) {
   const pb::JobStatus status = get_status();
   EXPECT_EQ(std::ranges::find(status.servers(), partner.name, &pb::ServerStatus::name)->state(),
             "drained");
+}
+
+class ManyShardRestartTest : public RestartTest {
+ protected:
+  ManyShardRestartTest() : RestartTest(make_shape(/*shard_count=*/24)) {}
+};
+
+// The source keeps answering the requests for other shards.
+TEST_F(ManyShardRestartTest, ALostSliceRequestIsRepeated) {
+  crash_server();
+  std::optional<protocol::ShardId> lost_shard;
+  bool is_repeated = false;
+  scenario.set_action(PacketAction::kDrop, [&](const Packet& packet) {
+    if (!packet.message.has_slice_request()) return false;
+    const protocol::ShardId shard = packet.message.slice_request().shard();
+    is_repeated |= lost_shard == shard;
+    if (lost_shard) return false;
+    lost_shard = shard;
+    return true;
+  });
+  cluster.start_host(server);
+  EXPECT_LT(measure_time_to_redundancy(), 10s);
+  EXPECT_TRUE(is_repeated);
+  cluster.network.set_filter(nullptr);
 }
 
 class SmallShardRestartTest : public RestartTest {

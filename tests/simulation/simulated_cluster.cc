@@ -5,6 +5,7 @@
 #include "protocol/shard_map.h"
 #include "protocol/table_spec.h"
 #include "server/job_directories.h"
+#include "server/server_name.h"
 
 namespace spotps::simulation {
 namespace {
@@ -333,6 +334,7 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
       std::bind_front(&SimulatedProcess::submit_computation, &*host.process);
   host.disk->cancel_crash();
   SPOTPS_CHECK(host.disk->create_directories(options.data_directory).ok());
+  SPOTPS_CHECK(server::remove_temporary_files(*host.disk, options.data_directory).ok());
   auto node = std::make_shared<server::ServerNode>(
       options, *host.process, transport, *host.disk,
       [this, &host](const Status& status) { handle_exit(host, status); });

@@ -20,7 +20,10 @@ void SliceFetcher::request_missing_slices() {
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     if (!replica->is_stalled() || !may_fetch(*replica)) continue;
     Fetch& fetch = fetches_[shard];
-    if (fetch.replica != replica) fetch = {.replica = replica};
+    if (fetch.replica != replica) {
+      end_request(fetch);
+      fetch = {.replica = replica};
+    }
     fetch.has_reached_tail |=
         fetch.tail_index != 0 && replica->get_applied_index() >= fetch.tail_index;
     if (!fetch.source && context_.now() >= fetch.retry_time) send_request(fetch);
@@ -28,13 +31,17 @@ void SliceFetcher::request_missing_slices() {
 }
 
 void SliceFetcher::run_maintenance() {
-  std::erase_if(fetches_, [&](const auto& entry) {
-    Replica& replica = *entry.second.replica;
-    if (replicas_.contains_replica(replica) && !replica.is_synced() && may_fetch(replica))
-      return false;
-    replica.set_has_slice_source(false);
-    return true;
-  });
+  for (auto entry = fetches_.begin(); entry != fetches_.end();) {
+    auto& [shard, fetch] = *entry++;
+    Replica& replica = *fetch.replica;
+    if (!replicas_.contains_replica(replica) || replica.is_synced() || !may_fetch(replica)) {
+      replica.set_has_slice_source(false);
+      end_request(fetch);
+      fetches_.erase(replica.get_shard());
+    } else if (is_request_lost(fetch)) {
+      end_request(fetch);
+    }
+  }
   for (auto entry = peers_.begin(); entry != peers_.end();) {
     const auto& [server_id, peer] = *entry++;
     if (context_.now() - peer.activity_time > rpc::kReplyTimeout) drop_peer(server_id);
@@ -89,8 +96,9 @@ void SliceFetcher::send_request(Fetch& fetch) {
   Peer& peer = peers_[source];
   if (peer.connection == 0)
     peer.connection = transport_.connect(server.address(), net::PeerRole::kServer);
-  if (!has_request(source)) peer.activity_time = context_.now();
+  if (peer.request_count++ == 0) peer.activity_time = context_.now();
   fetch.source = source;
+  fetch.request_time = context_.now();
   fetch.request_id = ++last_request_id_;
   fetch.tail_index = state.get_log_index();
   request.set_job_id(state.get_spec().job_id());
@@ -113,8 +121,10 @@ void SliceFetcher::handle_reply(net::ConnectionId connection, const pb::Message&
       entry->second.request_id != reply.request_id())
     return;
   Fetch& fetch = entry->second;
-  peers_.at(*fetch.source).activity_time = context_.now();
-  fetch.source.reset();
+  Peer& peer = peers_.at(*fetch.source);
+  peer.activity_time = context_.now();
+  peer.last_answered_request_id = std::max(peer.last_answered_request_id, fetch.request_id);
+  end_request(fetch);
   if (slices.attempt_ids().empty() && slices.is_recovering()) {
     ++fetch.source_index;
     fetch.retry_time = context_.now() + rpc::kHeartbeatInterval;
@@ -159,9 +169,15 @@ void SliceFetcher::record_failure(Fetch& fetch) {
   fetch.replica->set_has_slice_source(false);
 }
 
-bool SliceFetcher::has_request(protocol::ServerId server_id) const {
-  return std::ranges::any_of(fetches_,
-                             [&](const auto& entry) { return entry.second.source == server_id; });
+// A source answers in order. Its replies for other shards keep its connection from timing out.
+bool SliceFetcher::is_request_lost(const Fetch& fetch) const {
+  return fetch.source && peers_.at(*fetch.source).last_answered_request_id > fetch.request_id &&
+         context_.now() - fetch.request_time > rpc::kReplyTimeout;
+}
+
+void SliceFetcher::end_request(Fetch& fetch) {
+  if (fetch.source) --peers_.at(*fetch.source).request_count;
+  fetch.source.reset();
 }
 
 void SliceFetcher::handle_close(net::ConnectionId connection) {

@@ -38,6 +38,8 @@ class SliceFetcher {
   struct Peer {
     net::ConnectionId connection = 0;
     base::TimePoint activity_time;  // Of the last reply, or of the first request after it.
+    size_t request_count = 0;       // Unanswered.
+    uint64_t last_answered_request_id = 0;
   };
 
   struct Fetch {
@@ -49,6 +51,7 @@ class SliceFetcher {
     // Set while a request is unanswered.
     std::optional<protocol::ServerId> source;
     uint64_t request_id = 0;
+    base::TimePoint request_time;
     protocol::LogIndex tail_index = 0;  // Of the log, at the last request.
     bool has_reached_tail = false;
     bool has_no_source = false;  // Every source was asked in vain since the last success.
@@ -60,7 +63,8 @@ class SliceFetcher {
   void send_request(Fetch& fetch);
   Status add_slices(const pb::SliceReply& reply, const base::Buffer& payload);
   void record_failure(Fetch& fetch);
-  bool has_request(protocol::ServerId server_id) const;
+  bool is_request_lost(const Fetch& fetch) const;
+  void end_request(Fetch& fetch);
   void drop_peer(protocol::ServerId server_id);
 
   NodeContext& context_;

@@ -190,3 +190,15 @@ def test_replicas_on_one_machine_are_under_replicated(group):
     group.start_servers("b", machine="b")
     wait_until(lambda: group.run_command("ready", "--server", "b").returncode == 0, "readiness")
     group.check_job_finishes()
+
+
+def test_start_deletes_the_temporary_files_of_a_crash(group):
+    data_directory = group.directory / "a"
+    data_directory.mkdir()
+    (data_directory / "server-name").write_text("a\n")
+    for name in ["server-name.tmp", "ended-jobs.tmp"]:
+        (data_directory / name).touch()
+    group.start_servers("a")
+    wait_until(lambda: "listens on" in group.servers["a"].read_log(), "the server's start")
+    assert not list(data_directory.glob("*.tmp"))
+    assert (data_directory / "server-name").read_text() == "a\n"

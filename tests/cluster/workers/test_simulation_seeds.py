@@ -42,14 +42,10 @@ def test_seed_that_no_longer_reaches_its_bug_passes(seed):
     assert_seed_passes(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/simulated-server-keeps-files.md")
 @pytest.mark.parametrize("seed", [14692, 19201, 30434, 34069, 50217])
 def test_servers_delete_the_files_of_an_ended_job(seed):
     assert_seed_passes(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/simulated-replica-waits-for-slices.md")
 def test_replica_does_not_wait_for_slices_for_ever():
     assert_seed_passes(93305)
