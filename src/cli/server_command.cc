@@ -42,6 +42,13 @@ uint64_t measure_free_memory(bool trims_heap) {
   return base::measure_free_memory();
 }
 
+double measure_thread_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return base::to_seconds(std::chrono::seconds(time.tv_sec) +
+                          std::chrono::nanoseconds(time.tv_nsec));
+}
+
 // Each arena of malloc reserves 64 MiB of address space when a new thread first allocates, and its
 // peak size counts against RLIMIT_DATA even after a trim.
 void limit_heap_arenas() {
@@ -79,6 +86,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
   options.measure_free_memory = measure_free_memory;
   options.count_transferred_bytes = net::count_transferred_bytes;
   options.measure_cpu_seconds = [] { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; };
+  options.measure_thread_seconds = measure_thread_seconds;
   options.measure_busy_seconds =
       [meter = base::CpuLoadMeter(static_cast<int>(options.compute_pool.thread_count))]() mutable {
         return meter.measure_busy_seconds();

@@ -232,6 +232,9 @@ pb::JobStatus ActiveCoordinator::get_status(bool detailed) const {
   if (!replicas_->get_pause_reason().empty() && state.get_phase() == pb::PHASE_RUNNING) {
     status.set_wait_reason(replicas_->get_pause_reason());
   }
+  if (std::string reason = replicas_->describe_recovery(); !reason.empty()) {
+    status.set_wait_reason(std::move(reason));
+  }
   if (std::string reason = replicas_->describe_lost_shards(); !reason.empty()) {
     status.set_wait_reason(std::move(reason));
   }

@@ -123,11 +123,11 @@ pb::ServerReport HostedJob::run_maintenance(uint32_t disk_server_count) {
   const WriteAheadLog& wal = storage_.get_wal();
   report.set_staged_bytes(report.staged_bytes() + wal.get_queued_bytes() +
                           stages_.count_waiting_bytes());
-  storage_.fill_report(report);
   const uint64_t budgeted_bytes =
       report.staged_bytes() - replicas_.get_staged_updates().get_log_only_byte_count();
   report.set_overloaded(budgeted_bytes > storage_.compute_staging_budget(budgeted_bytes) ||
                         storage_.is_overloaded());
+  storage_.fill_report(report);
   if (const pb::ServerResources& resources = report.resources(); report.has_resources()) {
     replicas_.limit_log_only_slices(
         resources.exhausted_resource().empty() ? resources.stage_budget().total_bytes() : 0);

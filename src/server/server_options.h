@@ -113,6 +113,8 @@ struct ServerOptions {
   // Counts the bytes to and from all peers but coordinators, those of incomplete frames too.
   std::function<uint64_t()> count_transferred_bytes = [] { return 0; };
   std::function<double()> measure_cpu_seconds = [] { return 0.0; };
+  // Returns the CPU time of the calling thread. Thread-safe.
+  std::function<double()> measure_thread_seconds = [] { return 0.0; };
   // The integral of the CPU utilization over time; see base::CpuLoadMeter.
   std::function<double()> measure_busy_seconds = [] { return 0.0; };
 };

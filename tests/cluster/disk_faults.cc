@@ -9,7 +9,8 @@
 // with that data directory can write. Each fsync of a directory "out" writes the names that it
 // has made durable to "out.synced". With $DISK_IS_BUFFERED, O_DIRECT and sync_file_range do
 // nothing, so that a write stays in the page cache until it is synced. With $DISK_FAILS_ONE_READ,
-// the first read of a whole page of a checkpoint fails with EIO.
+// the first read of a whole page of a checkpoint fails with EIO. While the fault directory has a
+// file named "hang-replay", reads of a whole page of the WAL block.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -155,6 +156,10 @@ extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t o
 
 extern "C" ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
   static std::atomic<bool> is_failure_pending = std::getenv("DISK_FAILS_ONE_READ") != nullptr;
+  if (size >= 4096 && is_fault_active("hang-replay") &&
+      read_descriptor_path(descriptor).extension() == ".wal") {
+    block_during_fault("hang-replay");
+  }
   if (is_failure_pending && size >= 4096 &&
       read_descriptor_path(descriptor).extension() == ".checkpoint" &&
       is_failure_pending.exchange(false)) {

@@ -156,6 +156,11 @@ std::string ReplicaManager::describe_lost_shards() const {
   return coordinator::describe_lost_shards(get_map(), servers_.get_servers());
 }
 
+std::string ReplicaManager::describe_recovery() const {
+  if (!log_.is_job_open()) return {};
+  return coordinator::describe_recovery(get_map(), servers_.get_servers());
+}
+
 void ReplicaManager::make_first_map() {
   const pb::JobSpec& spec = log_.get_pending_state().get_spec();
   const auto server_count = static_cast<uint32_t>(get_map().servers_size());

@@ -29,6 +29,8 @@ class ReplicaManager {
   // Counts the shards that no live server has intact, and names the servers whose disks can bring
   // them back. Empty if there are none.
   std::string describe_lost_shards() const;
+  // See coordinator::describe_recovery.
+  std::string describe_recovery() const;
 
   // Appends server_draining, unless that would leave too few machines, or too little memory
   // or disk space. Requires an open job.

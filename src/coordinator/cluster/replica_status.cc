@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordinator/cluster/server_resources.h"
+#include "protocol/recovery_progress.h"
 #include "protocol/shard_map.h"
 
 namespace spotps::coordinator {
@@ -143,6 +144,36 @@ std::string describe_lost_shards(const pb::ShardMap& map, std::span<const Server
       "waiting for {} of {} shards that have no intact copy on a live server: start the lost "
       "servers, or those with an empty or old disk, on their latest disks; the holders are {}",
       lost_shard_count, map.shards_size(), fmt::join(names, ", "));
+}
+
+std::string describe_recovery(const pb::ShardMap& map, std::span<const ServerHealth> servers) {
+  const auto is_recovering = [&](protocol::ServerId server_id) {
+    return servers[server_id].liveness != Liveness::kLost &&
+           servers[server_id].report.has_recovery_progress();
+  };
+  const auto lacks_rows = [&](const pb::ShardMap::Replica& replica) {
+    return replica.has_absent_server_id() || is_recovering(replica.server_id()) ||
+           servers[replica.server_id()].liveness == Liveness::kLost;
+  };
+  size_t shard_count = 0;
+  std::set<protocol::ServerId> server_ids;
+  for (const pb::ShardMap::Shard& shard : map.shards()) {
+    if (!std::ranges::all_of(shard.replicas(), lacks_rows)) continue;
+    std::vector<protocol::ServerId> holders = protocol::list_holders(shard);
+    std::erase_if(holders, std::not_fn(is_recovering));
+    shard_count += holders.empty() ? 0 : 1;
+    server_ids.insert(holders.begin(), holders.end());
+  }
+  if (shard_count == 0) return {};
+  const protocol::ServerId last_id = std::ranges::max(server_ids, {}, [&](protocol::ServerId id) {
+    const pb::RecoveryProgress& progress = servers[id].report.recovery_progress();
+    return std::pair(progress.unloaded_checkpoint_count(),
+                     progress.segment_count() - progress.replayed_segment_count());
+  });
+  return fmt::format(
+      "waiting for {} of {} shards, which {} restarted servers are recovering; server {} has {}",
+      shard_count, map.shards_size(), server_ids.size(), map.servers(last_id).name(),
+      protocol::describe_recovery_progress(servers[last_id].report.recovery_progress()));
 }
 
 std::string describe_zone_shortage(const protocol::JobState& state,

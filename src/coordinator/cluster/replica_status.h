@@ -23,6 +23,10 @@ void fill_shard_counts(const pb::ShardMap& map, std::span<const ServerHealth> se
 // or may run on another disk. Empty if there are none.
 std::string describe_lost_shards(const pb::ShardMap& map, std::span<const ServerHealth> servers);
 
+// Counts the shards whose rows only recovering servers have, and names the server that is furthest
+// from the end. Empty if there are none.
+std::string describe_recovery(const pb::ShardMap& map, std::span<const ServerHealth> servers);
+
 // Returns why the other zones could not take over the replicas of some zone. Empty if they could,
 // or if the live servers are in fewer than two zones.
 std::string describe_zone_shortage(const protocol::JobState& state,

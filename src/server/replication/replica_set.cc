@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <utility>
 
 #include "protocol/shard_map.h"
@@ -174,15 +175,18 @@ bool ReplicaSet::is_blocked(const Replica& replica) const {
 }
 
 void ReplicaSet::add_stage(protocol::AttemptId attempt_id, DurableStage added) {
+  add_stage_without_applying(attempt_id, std::move(added));
+  // A replica may be stalled on this very stage.
+  if (log_.find_commit_index(attempt_id)) apply_batches();
+}
+
+void ReplicaSet::add_stage_without_applying(protocol::AttemptId attempt_id, DurableStage added) {
   if (has_blocked_replica_) {
     add_stage_with_stalled_replicas(attempt_id, added);
   } else {
     staged_.add_stage(attempt_id, std::move(added));
   }
-  if (!log_.is_decided(attempt_id)) return;
   prune_stages(attempt_id);
-  // A replica may be stalled on this very stage.
-  if (log_.find_commit_index(attempt_id)) apply_batches();
 }
 
 // A stalled replica's slice stays for a while, and must not keep the whole request alive.
@@ -327,7 +331,7 @@ void ReplicaSet::start_round(const std::vector<Replica*>& group,
   if (round->has_commits()) queued_bytes_ += round->get_shard_bytes() * group.size();
   for (Replica* const replica : group) {
     replica->record_round(*round);
-    replica->get_executor()->queue_task(round, replica->get_shard());
+    replica->get_executor()->queue_task(apply_rate_.sample_round(round), replica->get_shard());
     snapshot_scans_.start_scan_if_due(*replica);
   }
   // The round keeps the stages alive, so that a compute thread frees them.
@@ -346,12 +350,15 @@ void ReplicaSet::start_sweeps() {
       replicas_.size(), [this, swept_bytes, loop_runner = context_.get_loop_runner()] {
         loop_runner([this, swept_bytes] { finish_sweeps(swept_bytes); });
       });
+  bool is_recovering = false;
   for (const auto& [shard, replica] : replicas_) {
+    is_recovering |= replica->is_recovering();
     sweeps->executors.push_back(replica->get_executor());
     replica->get_executor()->queue_task(marker, shard);
   }
   // Half of the threads stay free for pulls, unless the previous sweeps are still running.
-  for (size_t count = 0; 2 * count < pool.thread_count; ++count) submit_next_sweep(sweeps);
+  const size_t thread_count = is_recovering ? pool.thread_count : (pool.thread_count + 1) / 2;
+  for (size_t count = 0; count < thread_count; ++count) submit_next_sweep(sweeps);
   // The reads of a job with windows overtake updates, so they would miss the deferred ones.
   if (schema_->has_windowed_table()) return;
   const uint64_t table_bytes = pool_->get_used_bytes() / replicas_.size();
@@ -408,6 +415,12 @@ pb::ServerResources ReplicaSet::measure_replica_size() const {
   size.set_replica_memory_bytes(memory_bytes / std::max(size.shards_size(), 1));
   size.set_replica_disk_bytes(disk_bytes / std::max(size.shards_size(), 1));
   return size;
+}
+
+double ReplicaSet::estimate_replay_rate() const {
+  const size_t thread_count =
+      std::clamp<size_t>(replicas_.size(), 1, context_.get_compute_pool().thread_count);
+  return apply_rate_.get_bytes_per_second().value_or(INFINITY) * static_cast<double>(thread_count);
 }
 
 protocol::LogIndex ReplicaSet::get_lowest_applied_index() const {

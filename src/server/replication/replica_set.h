@@ -7,6 +7,7 @@
 
 #include "protocol/messages.pb.h"
 #include "server/node_context.h"
+#include "server/replication/apply_rate_meter.h"
 #include "server/replication/memory_budget.h"
 #include "server/replication/replica.h"
 #include "server/replication/snapshot_scans.h"
@@ -70,6 +71,8 @@ class ReplicaSet {
   void handle_base_state();
 
   void add_stage(protocol::AttemptId attempt_id, DurableStage added);
+  // The caller then calls apply_batches, so that many stages share a sweep.
+  void add_stage_without_applying(protocol::AttemptId attempt_id, DurableStage added);
 
   // The caller then calls apply_batches. The slice is in no WAL of this server, so its source keeps
   // it until the replica is synced.
@@ -100,6 +103,9 @@ class ReplicaSet {
 
   // Returns the approximate size of the queued slices. It is 0 only if all of them are applied.
   uint64_t get_queued_bytes() const { return queued_bytes_; }
+
+  // Returns the bytes of WAL that a replay would apply in a second, or infinity if that is unknown.
+  double estimate_replay_rate() const;
 
   // Returns the index up to which no replica needs the log.
   protocol::LogIndex get_lowest_applied_index() const;
@@ -142,6 +148,7 @@ class ReplicaSet {
   ReplicaMap replicas_;
   std::shared_ptr<const std::vector<protocol::ShardId>> current_shards_;
   StagedUpdates staged_;
+  ApplyRateMeter apply_rate_{context_.get_options().measure_thread_seconds};
   protocol::LogIndex recovered_index_ = 0;
   protocol::LogIndex verified_index_ = 0;
   bool has_blocked_replica_ = false;

@@ -58,19 +58,20 @@ void StorageManager::open_files() {
 }
 
 void StorageManager::advance_recovery() {
-  bool is_loading = false;
+  if (is_recovery_finished_) return;
+  size_t unloaded_count = 0;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     if (!replica->is_recovering()) continue;
     if (checkpoints_.is_unloaded(shard) && checkpoints_.can_start_operation())
       checkpoints_.load_checkpoint(replica);
-    is_loading |=
-        checkpoints_.is_unloaded(shard) || (!is_replaying_ && checkpoints_.is_busy(shard));
+    if (checkpoints_.is_unloaded(shard) || (!is_replaying_ && checkpoints_.is_busy(shard)))
+      ++unloaded_count;
   }
-  if (is_loading) return;
+  if (wal_.is_open()) recovery_reporter_.update(unloaded_count, wal_.get_replay(), context_.now());
+  if (unloaded_count > 0) return;
   is_replaying_ = true;
-  if (wal_.is_recovered() && !std::exchange(retains_heap_, true)) {
-    context_.get_options().set_heap_retention(true);
-  }
+  is_recovery_finished_ = wal_.is_recovered();
+  if (is_recovery_finished_) context_.get_options().set_heap_retention(true);
   bool has_recovering_replica = false;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     if (!replica->is_recovering()) continue;
@@ -120,7 +121,8 @@ bool StorageManager::save_replay_progress() {
 void StorageManager::continue_replay() {
   if (!is_replaying_ || wal_.is_recovered() || replicas_.has_sweep_backlog()) return;
   if (is_replay_waiting_) return;
-  wal_.get_replay().read_chunk(std::bind_front(&StorageManager::recover_entry, this),
+  wal_.get_replay().read_chunk(replicas_.get_memory().get_grantable_bytes() / 4,
+                               std::bind_front(&StorageManager::recover_entry, this),
                                [this] { start_operations(); });
 }
 
@@ -153,7 +155,8 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
   // memory, and afterwards retain their segments until its first checkpoint, which needs the space.
   if (replicas_.get_log().is_decided(entry.attempt_id)) std::erase_if(*slices, is_foreign);
   if (slices->empty()) return;
-  replicas_.add_stage(entry.attempt_id, {std::make_shared<Stage>(*std::move(slices)), segment});
+  replicas_.add_stage_without_applying(entry.attempt_id,
+                                       {std::make_shared<Stage>(*std::move(slices)), segment});
 }
 
 void StorageManager::run_maintenance(uint32_t disk_server_count) {
@@ -265,6 +268,7 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
                context_.now() - measurement_start_time_.value_or(context_.now()));
   report.set_checkpoint_stall_ms(checkpoint_stall / std::chrono::milliseconds(1));
   report.set_is_recovering(!is_recovered());
+  recovery_reporter_.fill_report(report);
   report.set_is_delayed_by_checkpoint(is_delayed_by_checkpoint_);
   const MemoryBudget& memory = replicas_.get_memory();
   if (!free_disk_bytes_ || !memory.has_measurement()) return;
@@ -277,7 +281,8 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
   resources.set_free_disk_bytes(*free_disk_bytes_);
   *resources.mutable_stage_budget() = admission_.get_budget(limits_.max_undecided_bytes);
   const std::string_view awaited_resource = admission_.get_awaited_resource();
-  if (limits_.is_limited_by_capacity) resources.set_scarce_resource(std::string(kDiskResource));
+  if (limits_.is_limited_by_capacity && (is_wal_space_exhausted_ || !report.overloaded()))
+    resources.set_scarce_resource(std::string(kDiskResource));
   if (!awaited_resource.empty()) resources.set_scarce_resource(std::string(awaited_resource));
   if (row_bytes_ > limits_.max_row_bytes || is_disk_exhausted())
     resources.set_exhausted_resource(std::string(kDiskResource));
@@ -341,6 +346,7 @@ void StorageManager::measure_capacity() {
 
 void StorageManager::update_wal_limits(uint64_t undecided_wal_bytes) {
   StorageSizes sizes{.undecided_wal_bytes = undecided_wal_bytes, .capacity_bytes = capacity_bytes_};
+  sizes.replay_bytes_per_second = replicas_.estimate_replay_rate();
   sizes.other_server_bytes =
       free_disk_bytes_.value_or(0) / disk_server_count_ * (disk_server_count_ - 1);
   // Until the recovery ends, only the files tell how large the checkpoints may be.
@@ -403,6 +409,7 @@ void StorageManager::release_wal_segments() {
   select_wal_due_shards(applied_bytes);
   is_overloaded_ =
       applied_bytes > limits_.max_applied_bytes || committed_bytes > limits_.max_committed_bytes;
+  is_wal_space_exhausted_ = committed_bytes > limits_.usable_bytes;
   // Beyond cycle_bytes, a slow checkpoint would soon stop the grants.
   checkpoints_.set_pacing(applied_bytes <= limits_.cycle_bytes && !is_overloaded());
   // The disk budget counts spare files as used space.

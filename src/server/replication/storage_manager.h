@@ -5,6 +5,7 @@
 
 #include "server/replication/checkpoint_delay_detector.h"
 #include "server/replication/checkpoint_manager.h"
+#include "server/replication/recovery_reporter.h"
 #include "server/replication/replica_set.h"
 #include "server/replication/stage_admission.h"
 #include "server/replication/wal_limits.h"
@@ -55,7 +56,7 @@ class StorageManager {
   uint64_t compute_staging_budget(uint64_t staged_bytes) const;
 
   // Sets report.resources, once the disk and the memory have been measured. Requires
-  // staged_bytes, table_bytes and stalled_shards.
+  // staged_bytes, table_bytes, stalled_shards and overloaded.
   void fill_report(pb::ServerReport& report) const;
 
  private:
@@ -107,7 +108,8 @@ class StorageManager {
   bool is_delayed_by_checkpoint_ = false;
 
   bool is_replaying_ = false;  // Set once all checkpoints are loaded.
-  bool retains_heap_ = false;
+  bool is_recovery_finished_ = false;
+  RecoveryReporter recovery_reporter_{context_.now()};
   // The replay's finished rounds of checkpoints, and the replicas that have yet to start theirs.
   uint64_t replay_round_count_ = 0;
   std::set<protocol::ShardId> replay_due_shards_;
@@ -134,6 +136,7 @@ class StorageManager {
   std::optional<base::TimePoint> export_progress_time_;
   bool has_logged_low_capacity_ = false;
   bool is_overloaded_ = false;
+  bool is_wal_space_exhausted_ = false;  // The disk's size causes that overload.
   // The commit log's size requires checkpoints at or after this index, which was the last one when
   // the log had received log_due_bytes_.
   protocol::LogIndex log_due_index_ = 0;

@@ -1,6 +1,7 @@
 #include "server/replication/wal_limits.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/saturating.h"
 
@@ -11,6 +12,8 @@ constexpr uint64_t kMinSegmentBytes = uint64_t{1} << 20;
 // Both scale ServerOptions::checkpoint_wal_bytes. See journal/incremental-checkpoints.md.
 constexpr uint64_t kMinReplayDivisor = 4;
 constexpr uint64_t kMaxReplayMultiple = 16;
+// For the WAL of a whole cycle. See journal/replay-time.md.
+constexpr double kMaxReplaySeconds = 10;
 // A restart of etcd copies its directory, which has up to 2 GiB, and then fills a new one.
 constexpr uint64_t kMaxHeadroomBytes = uint64_t{4} << 30;
 
@@ -24,10 +27,15 @@ uint64_t compute_headroom_bytes(uint64_t available_bytes, uint64_t row_bytes) {
 // Returns the size of the WAL from which checkpoints of cost_bytes are worthwhile. They add at most
 // an eighth to the WAL's writes while its replay is short, then a quarter, unless the replay
 // would take too long, and never more than it.
-uint64_t compute_preferred_bytes(const ServerOptions& options, uint64_t cost_bytes) {
+uint64_t compute_preferred_bytes(const ServerOptions& options, uint64_t cost_bytes,
+                                 double replay_bytes_per_second = INFINITY) {
   const uint64_t unit_bytes = options.checkpoint_wal_bytes;
+  // A cycle has 1.5 times the result.
+  const auto max_replay_bytes =
+      static_cast<uint64_t>(std::min(static_cast<double>(kMaxReplayMultiple * unit_bytes),
+                                     replay_bytes_per_second * kMaxReplaySeconds / 1.5));
   return std::max({unit_bytes / kMinReplayDivisor, std::min(8 * cost_bytes, unit_bytes),
-                   std::min(4 * cost_bytes, kMaxReplayMultiple * unit_bytes), cost_bytes});
+                   std::min(4 * cost_bytes, max_replay_bytes), cost_bytes});
 }
 
 }  // namespace
@@ -53,13 +61,15 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
   const uint64_t usable_bytes =
       decided_bytes -
       std::min(decided_bytes / 4, decided_bytes / 64 + options.wal_stream_count * segment_bytes);
+  // It ignores the replay's rate, so that a bound on time stops no grant.
   const uint64_t preferred_bytes =
       2 * std::max(options.checkpoint_wal_bytes, compute_preferred_bytes(options, sizes.row_bytes));
   const uint64_t max_applied_bytes = std::min(preferred_bytes, usable_bytes);
   // The WAL grows by this much while the oldest replica's checkpoint is written.
   const uint64_t slack_bytes =
       std::min(max_applied_bytes / 4, sizes.max_shard_bytes + 4 * segment_bytes);
-  const uint64_t checkpoint_bytes = compute_preferred_bytes(options, sizes.checkpoint_cost_bytes);
+  const uint64_t checkpoint_bytes =
+      compute_preferred_bytes(options, sizes.checkpoint_cost_bytes, sizes.replay_bytes_per_second);
   const uint64_t cycle_bytes = std::min(checkpoint_bytes / 2 * 3, max_applied_bytes - slack_bytes);
   // All rows may be rewritten whenever the WAL fills, so a smaller one would collapse the rate.
   const uint64_t min_wal_bytes =
@@ -73,6 +83,7 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
       .max_applied_bytes = max_applied_bytes,
       .max_recycled_bytes = max_applied_bytes - slack_bytes,
       .max_committed_bytes = std::min(preferred_bytes + options.staged_bytes_budget, usable_bytes),
+      .usable_bytes = usable_bytes,
       .segment_bytes = segment_bytes,
       .max_undecided_bytes = base::subtract_saturating(available_bytes, sizes.garbage_bytes) / 2,
       .max_row_bytes = base::subtract_saturating(sizes.capacity_bytes,

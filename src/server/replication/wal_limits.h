@@ -22,6 +22,7 @@ struct StorageSizes {
   uint64_t capacity_bytes = std::numeric_limits<uint64_t>::max();
   // The part of that free space that the WAL leaves to other servers on the file system.
   uint64_t other_server_bytes = 0;
+  double replay_bytes_per_second = std::numeric_limits<double>::infinity();
 };
 
 struct WalLimits {
@@ -35,6 +36,8 @@ struct WalLimits {
   uint64_t max_recycled_bytes = 0;
   // It is also overloaded when they and the segments of lagging replicas exceed this size.
   uint64_t max_committed_bytes = 0;
+  // What the disk's size alone would allow for both.
+  uint64_t usable_bytes = 0;
   // Open segments count towards no limit, so they are smaller on a small disk.
   uint64_t segment_bytes = 0;
   // What the stages of the attempts in flight may take.

@@ -27,10 +27,14 @@ class WalReplay {
   // True if an earlier incarnation has stopped before it had released all that it replayed.
   bool is_repeated() const { return is_repeated_; }
 
+  size_t get_segment_count() const { return segment_count_; }
+  size_t get_replayed_segment_count() const { return replayed_segment_count_; }
+  uint64_t get_replayed_bytes() const { return replayed_bytes_; }
+
   // Passes the next few MiB of entries to on_entry, and then calls on_finished. Does nothing before
-  // the start, after the end, or until the previous call has finished. It passes no entry if the
-  // next one does not fit into the memory yet.
-  void read_chunk(EntryCallback on_entry, base::Task on_finished);
+  // the start, after the end, or until the previous call has finished. Later chunks are read
+  // meanwhile, into at most max_read_ahead_bytes of memory.
+  void read_chunk(uint64_t max_read_ahead_bytes, EntryCallback on_entry, base::Task on_finished);
 
   // The entries that were appended before this log index have been read, apart from a few that
   // raced with the start of a segment.
@@ -62,7 +66,27 @@ class WalReplay {
     std::optional<uint64_t> next_offset;  // Unset for the last of its segment.
   };
 
-  void wait_for_memory(SegmentNumber segment, uint64_t byte_count, base::Task on_finished);
+  // Reads one segment sequentially.
+  struct Reader {
+    std::optional<uint64_t> next_offset;  // Unset after the last chunk.
+    std::deque<WalChunk> chunks;          // Read, and not yet passed on.
+    bool is_reading = false;
+    bool is_at_large_record = false;  // That is read only when it is needed.
+  };
+
+  struct ChunkRequest {
+    EntryCallback on_entry;
+    base::Task on_finished;
+  };
+
+  uint64_t get_start_offset(SegmentNumber segment) const;
+  uint64_t get_min_chunk_bytes() const;
+  Reader& get_reader(SegmentNumber segment);
+  void advance_reads();
+  void read_ahead(SegmentNumber segment);
+  void start_read(SegmentNumber segment, bool is_read_ahead);
+  void pass_next_chunk();
+  void wait_for_memory(SegmentNumber segment, uint64_t byte_count);
   void open_next_segment(protocol::LogIndex log_index);
   void advance_cursor(Cursor cursor, const WalChunk& chunk);
   void save_progress();
@@ -74,7 +98,15 @@ class WalReplay {
   std::map<SegmentNumber, std::deque<Chunk>> unreleased_chunks_;
   // Above every real segment.
   SegmentNumber last_chunk_number_ = SegmentNumber{1} << 62;
-  bool is_reading_ = false;
+  std::map<SegmentNumber, Reader> readers_;
+  std::optional<ChunkRequest> request_;
+  bool is_request_deferred_ = false;  // A posted task continues it.
+  size_t running_read_count_ = 0;
+  size_t buffered_chunk_count_ = 0;  // Includes those that are being read.
+  size_t max_buffered_chunk_count_ = 0;
+  size_t segment_count_ = 0;
+  size_t replayed_segment_count_ = 0;
+  uint64_t replayed_bytes_ = 0;
   std::optional<base::TimePoint> memory_wait_start_time_;
   bool is_repeated_ = false;
 

@@ -27,7 +27,8 @@ class WriteAheadLog {
   void open(base::Task on_opened);
 
   WalReplay& get_replay() { return replay_; }
-  bool is_recovered() const { return !open_start_time_ && replay_.is_finished(); }
+  bool is_open() const { return !open_start_time_; }
+  bool is_recovered() const { return is_open() && replay_.is_finished(); }
 
   // Calls on_finished with the entry's segment after fdatasync. Entries finish in any order.
   // Long-lived entries have a stream of their own, so that they retain no others.

@@ -166,7 +166,8 @@ void ServerFixture::run_for(base::Duration duration) {
       send_log_update({});
     }
     if (!is_disk_paused_) {
-      for (base::Task& task : std::exchange(disk_tasks_, {})) post(std::move(task));
+      for (base::Task& task : std::exchange(disk_tasks_, {}))
+        post_after(disk_latency_, std::move(task));
     }
     if (tasks_.empty() || tasks_.begin()->first > end_time) break;
     auto task = tasks_.extract(tasks_.begin());

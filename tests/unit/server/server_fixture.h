@@ -65,6 +65,7 @@ class ServerFixture : public DirectoryTest, private base::Executor, private net:
   bool sends_heartbeats_ = true;  // As the coordinator.
   base::TimePoint heartbeat_time_;
   bool is_disk_paused_ = false;
+  base::Duration disk_latency_{};  // Of each background task.
   std::map<uint64_t, Reply> replies_;
   pb::ServerReport last_report_;
   std::vector<std::string> dialed_addresses_;

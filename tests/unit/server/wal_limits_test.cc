@@ -51,6 +51,19 @@ TEST(WalLimitsTest, TheCycleFollowsTheCostOfCheckpointsAndBoundsTheReplay) {
   EXPECT_EQ(compute_cycle_mebibytes(20'000), 30'000);
 }
 
+TEST(WalLimitsTest, TheCycleIsReplayedInTenSecondsUnlessCheckpointsWouldExceedTheWal) {
+  const auto compute_limits = [](double mebibytes_per_second) {
+    return compute_wal_limits({}, {.row_bytes = 3000 * kMebibyte,
+                                   .max_shard_bytes = 250 * kMebibyte,
+                                   .checkpoint_cost_bytes = 3000 * kMebibyte,
+                                   .replay_bytes_per_second = mebibytes_per_second * kMebibyte});
+  };
+  EXPECT_EQ(compute_limits(5000).cycle_bytes / kMebibyte, 12'288);
+  EXPECT_EQ(compute_limits(900).cycle_bytes / kMebibyte, 9000);
+  EXPECT_EQ(compute_limits(100).cycle_bytes / kMebibyte, 4500);
+  EXPECT_EQ(compute_limits(100).max_applied_bytes, compute_limits(5000).max_applied_bytes);
+}
+
 TEST(WalLimitsTest, TwiceTheRowsAndTwoGibibytesLetCheckpointsWriteLessThanTheWal) {
   for (uint64_t row_bytes = 100 * kMebibyte; row_bytes <= 8 * kGibibyte; row_bytes *= 3) {
     const WalLimits limits =
