@@ -66,3 +66,5 @@ while other jobs used the same cores:
 | 3, without those jobs | About 80 | 2.5 |
 
 The first two ran before shards without a synced replica were exempt from the pacing. A server holds its rows in memory, so no pull is answered before a whole replay; the expected failure shows that limit.
+
+[A faster replay](../replay-time.md) shortens the restarts that the kills must leave time for. It cannot remove that limit: the expected failure kills a server after a 32nd of its WAL, which is less than its rows. Serving pulls before the rows are loaded would need rows on disk.

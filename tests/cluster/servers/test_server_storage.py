@@ -124,7 +124,9 @@ def test_wal_is_freed_before_an_export_that_may_need_its_space(group, tmp_path):
                                              for server in status["servers"]), "full disks")
     (tmp_path / "hang").touch()  # The submitter cannot publish the model, which ends the job.
     group.submitter.send_signal(signal.SIGCONT)
-    wait_until(lambda: len(list(group.output_directory.rglob("*.npy"))) == 12, "the parts")
+    # Unlike rglob, walk ignores a staging directory that is removed meanwhile.
+    wait_until(lambda: sum(name.endswith(".npy") for _, _, names in os.walk(group.output_directory)
+                           for name in names) == 12, "the parts")
     assert [group.list_files(label, "*.wal") for label in "ab"] == [[], []]
     (tmp_path / "hang").unlink()
     job.check_export()
