@@ -6,7 +6,9 @@
 #include <random>
 
 #include "base/hash.h"
+#include "base/prefetch.h"
 #include "base/vectorize.h"
+#include "models/dcn/vector_types.h"
 
 namespace spotps::models::dcn {
 namespace {
@@ -14,12 +16,13 @@ namespace {
 // Squares of larger values, and products of two scales, are normal numbers.
 constexpr float kMinScale = 1e-12F;
 constexpr size_t kNoiseOffsetCount = 2048;
+constexpr size_t kMaxNoiseCount = 1024;  // For one block.
 
 // Values that are spread evenly over (-0.5, 0.5), in random order. Every window of
 // kNoiseOffsetCount has each of them once.
 const float* get_rounding_noise() {
   static const auto noise = [] {
-    std::array<float, kNoiseOffsetCount + Int8Format::kDepth * kBlockWordCount> values;
+    std::array<float, kNoiseOffsetCount + kMaxNoiseCount> values;
     for (size_t index = 0; index < kNoiseOffsetCount; ++index) {
       values[index] = (static_cast<float>(index) + 0.5F) / kNoiseOffsetCount - 0.5F;
     }
@@ -34,12 +37,9 @@ const float* get_rounding_noise() {
 
 // Explicit vectors, since GCC 12 reduces and peels plain loops with scalar instructions. Functions
 // that pass them are always inlined, so their calling convention does not matter.
-constexpr size_t kLaneCount = 8;
-using Floats [[gnu::vector_size(32)]] = float;
-using Words [[gnu::vector_size(32)]] = uint32_t;
-
-[[gnu::always_inline]] inline Floats load_floats(const float* values) {
-  Floats vector;
+template <size_t kLaneCount>
+[[gnu::always_inline]] inline Floats<kLaneCount> load_floats(const float* values) {
+  Floats<kLaneCount> vector;
   std::memcpy(&vector, values, sizeof(vector));
   return vector;
 }
@@ -50,70 +50,107 @@ template <typename Vector, typename Value>
 }
 
 // Returns second if either is NaN.
-[[gnu::always_inline]] inline Floats find_maxima(Floats first, Floats second) {
+template <typename Vector>
+[[gnu::always_inline]] inline Vector find_maxima(Vector first, Vector second) {
   return first > second ? first : second;
 }
 
 // The low 16 bits of each result are the nearest integer to its value, plus offset.
-[[gnu::always_inline]] inline Words round_values(Floats values, float offset = 0) {
-  return reinterpret_cast<Words>(values + (0x1.8p23F + offset));
+template <size_t kLaneCount>
+[[gnu::always_inline]] inline Words<kLaneCount> round_values(Floats<kLaneCount> values,
+                                                             float offset) {
+  return reinterpret_cast<Words<kLaneCount>>(values + (0x1.8p23F + offset));
 }
 
-// The sizes of 8 vectors of a block, or of 8 parts of one.
+// The sizes of kLaneCount vectors of a block, or of as many parts of one.
+template <typename Format>
 struct Sizes {
-  [[gnu::always_inline]] void add_pair(const float* first_values, const float* second_values) {
-    const Floats first = load_floats(first_values);
-    const Floats second = load_floats(second_values);
-    max_values = find_maxima(
-        max_values,
-        find_maxima(reinterpret_cast<Floats>(reinterpret_cast<Words>(first) & INT32_MAX),
-                    reinterpret_cast<Floats>(reinterpret_cast<Words>(second) & INT32_MAX)));
-    square_sums += first * first + second * second;
+  static constexpr size_t kLaneCount = Format::kLaneCount;
+  static constexpr bool kHasMaxNorm = Format::kMaxNorm < std::numeric_limits<float>::infinity();
+
+  // get_values(member) returns the values of one member of the group.
+  template <typename Getter>
+  [[gnu::always_inline]] void add_group(Getter get_values) {
+    Sizes group;
+#pragma GCC unroll 4
+    for (size_t member = 0; member < Format::kGroupSize; ++member) {
+      const Floats<kLaneCount> values = get_values(member);
+      const Sizes sizes = {reinterpret_cast<Words<kLaneCount>>(values) & INT32_MAX,
+                           values * values};
+      group = member == 0 ? sizes : group.merge_sizes(sizes);
+    }
+    *this = merge_sizes(group);
   }
 
-  [[gnu::always_inline]] Floats choose_scales(float max_value, float max_norm) const {
-    Floats norms = square_sums;
+  [[gnu::always_inline]] Sizes merge_sizes(const Sizes& other) const {
+    if constexpr (!kHasMaxNorm) return {find_maxima(max_bits, other.max_bits)};
+    return {find_maxima(max_bits, other.max_bits), square_sums + other.square_sums};
+  }
+
+  [[gnu::always_inline]] Floats<kLaneCount> choose_scales(float max_value) const {
+    const Floats<kLaneCount> scales =
+        find_maxima(Floats<kLaneCount>{} + kMinScale,
+                    reinterpret_cast<Floats<kLaneCount>>(max_bits) * (1 / max_value));
+    if constexpr (!kHasMaxNorm) return scales;
+    Floats<kLaneCount> norms = square_sums;
     for (size_t lane = 0; lane < kLaneCount; ++lane) norms[lane] = std::sqrt(norms[lane]);
-    return find_maxima(find_maxima(max_values * (1 / max_value), Floats{} + kMinScale),
-                       norms * (1 / max_norm));
+    return find_maxima(scales, norms * (1 / Format::kMaxNorm));
   }
 
-  Floats max_values = {};
-  Floats square_sums = {};
+  Words<kLaneCount> max_bits = {};  // Of the magnitudes. Those of a NaN are the largest.
+  Floats<kLaneCount> square_sums = {};
 };
 
-// Lane i of the result merges two lanes of the arguments' 16: kLanes[i], and the one kDistance
-// later.
-template <int kDistance, int... kLanes>
-[[gnu::always_inline]] inline Sizes merge_lanes(const Sizes& first, const Sizes& second) {
-  return {
-      find_maxima(
-          __builtin_shufflevector(first.max_values, second.max_values, kLanes...),
-          __builtin_shufflevector(first.max_values, second.max_values, (kLanes + kDistance)...)),
-      __builtin_shufflevector(first.square_sums, second.square_sums, kLanes...) +
-          __builtin_shufflevector(first.square_sums, second.square_sums, (kLanes + kDistance)...)};
+// Lane i of the result is lane i + kShift of first, or, if i has the bit kDistance, lane
+// i + kShift - kDistance of second.
+template <size_t kDistance, size_t kShift, typename Format, size_t... kLanes>
+[[gnu::always_inline]] inline Sizes<Format> select_lanes(const Sizes<Format>& first,
+                                                         const Sizes<Format>& second,
+                                                         std::index_sequence<kLanes...> /*lanes*/) {
+  constexpr size_t kSecondOffset = Format::kLaneCount - kDistance;
+  const auto shuffle = [](auto low, auto high) __attribute__((always_inline)) {
+    return __builtin_shufflevector(low, high,
+                                   (kLanes + kShift + kLanes / kDistance % 2 * kSecondOffset)...);
+  };
+  return {shuffle(first.max_bits, second.max_bits), shuffle(first.square_sums, second.square_sums)};
 }
 
-[[gnu::always_inline]] inline Sizes merge_neighbors(const Sizes& first, const Sizes& second) {
-  return merge_lanes<1, 0, 2, 8, 10, 4, 6, 12, 14>(first, second);
-}
-
-// Lane i of the result merges all lanes of parts[i].
-[[gnu::always_inline]] inline Sizes merge_parts(const Sizes (&parts)[kLaneCount]) {
-  return merge_lanes<4, 0, 1, 2, 3, 8, 9, 10, 11>(
-      merge_neighbors(merge_neighbors(parts[0], parts[1]), merge_neighbors(parts[2], parts[3])),
-      merge_neighbors(merge_neighbors(parts[4], parts[5]), merge_neighbors(parts[6], parts[7])));
-}
-
-template <typename Format>
-[[gnu::always_inline]] inline Words encode_left_pairs(Floats first, Floats second) {
-  if constexpr (Format::kSumsPerWord == 1) {
-    return (round_values(first) & 0xffff) | round_values(second) << 16;
+// Lane i of the result merges the kPartCount neighboring lanes around i of parts[i % kPartCount].
+template <size_t kPartCount, typename Format>
+[[gnu::always_inline]] inline Sizes<Format> merge_parts(const Sizes<Format>* parts) {
+  if constexpr (kPartCount == 1) {
+    return *parts;
   } else {
-    const Words upper_halves = round_values(first, Format::kLeftOffset) << 16 |
-                               round_values(second, Format::kLeftOffset) << 24;
-    return upper_halves | upper_halves >> 16;
+    constexpr size_t kHalf = kPartCount / 2;
+    const Sizes<Format> first = merge_parts<kHalf>(parts);
+    const Sizes<Format> second = merge_parts<kHalf>(parts + kHalf);
+    const auto lanes = std::make_index_sequence<Format::kLaneCount>();
+    return select_lanes<kHalf, 0>(first, second, lanes)
+        .merge_sizes(select_lanes<kHalf, kHalf>(first, second, lanes));
   }
+}
+
+// Rounds the scaled values get_values(member), adds offset, and packs the members of each lane into
+// the low bits of a word. Adds the results of round_values to sums.
+template <typename Format, typename Getter>
+[[gnu::always_inline]] inline Words<Format::kLaneCount> pack_group(
+    Getter get_values, float offset, Words<Format::kLaneCount>& sums) {
+  constexpr uint32_t kBitCount = 32 / Format::kSumsPerWord / Format::kGroupSize;
+  Words<Format::kLaneCount> words = {};
+#pragma GCC unroll 4
+  for (size_t member = 0; member < Format::kGroupSize; ++member) {
+    const auto integers = round_values<Format::kLaneCount>(get_values(member), offset);
+    words |= integers << member * kBitCount & ((1U << kBitCount) - 1) << member * kBitCount;
+    sums += integers;
+  }
+  return words;
+}
+
+template <typename Format, typename Getter>
+[[gnu::always_inline]] inline Words<Format::kLaneCount> pack_left_group(Getter get_values) {
+  Words<Format::kLaneCount> unused_sums = {};
+  const auto words = pack_group<Format>(get_values, Format::kLeftOffset, unused_sums);
+  return Format::kSumsPerWord == 1 ? words : words | words << 16;
 }
 
 // The values of one block, as rows of a matrix.
@@ -150,23 +187,28 @@ BlockSource find_source(MatrixView<float> matrix, size_t first_row, size_t first
 }
 
 // Chooses the scales of the columns of source, and stores their inverses in factors.
-template <typename Block, size_t kVectorCount>
-[[gnu::always_inline]] inline void scale_columns(BlockSource source, size_t pair_count,
-                                                 float max_value, float max_norm, Block& block,
-                                                 Floats (&factors)[kVectorCount]) {
-  Sizes sizes[kVectorCount];
-  for (size_t pair = 0; pair < pair_count; ++pair) {
+template <typename Format, typename Block, size_t kVectorCount>
+[[gnu::always_inline]] inline void scale_columns(
+    BlockSource source, size_t group_count, float max_value, Block& block,
+    Floats<Format::kLaneCount> (&factors)[kVectorCount]) {
+  constexpr size_t kLaneCount = Format::kLaneCount;
+  constexpr size_t kGroupBytes = sizeof(block.words) / count_groups<Format>(Format::kDepth);
+  Sizes<Format> sizes[kVectorCount];
+  for (size_t group = 0; group < group_count; ++group) {
     // Such blocks are deferred, and so are seldom in the cache.
-    __builtin_prefetch(reinterpret_cast<const uint32_t*>(block.words) + pair * kBlockWordCount);
+    for (size_t offset = 0; offset < kGroupBytes; offset += base::kCacheLineBytes)
+      __builtin_prefetch(reinterpret_cast<const char*>(block.words) + group * kGroupBytes + offset);
 #pragma GCC unroll 4
     for (size_t vector = 0; vector < kVectorCount; ++vector) {
-      sizes[vector].add_pair(source.get_row(pair) + vector * kLaneCount,
-                             source.get_row(pair + pair_count) + vector * kLaneCount);
+      sizes[vector].add_group([&](size_t member) __attribute__((always_inline)) {
+        return load_floats<kLaneCount>(source.get_row(group + member * group_count) +
+                                       vector * kLaneCount);
+      });
     }
   }
 #pragma GCC unroll 4
   for (size_t vector = 0; vector < kVectorCount; ++vector) {
-    const Floats scales = sizes[vector].choose_scales(max_value, max_norm);
+    const Floats<kLaneCount> scales = sizes[vector].choose_scales(max_value);
     store_vector(scales, block.scales + vector * kLaneCount);
     factors[vector] = 1 / scales;
   }
@@ -175,33 +217,41 @@ template <typename Block, size_t kVectorCount>
 template <typename Format>
 SPOTPS_VECTORIZED void encode_block(MatrixView<float> matrix, size_t first_row, size_t first_column,
                                     LeftBlock<Format, LeftLayout::kRowMajor>& block) {
-  const size_t pair_count =
-      count_pairs(std::min(Format::kDepth, matrix.column_count - first_column));
-  float buffer[kBlockWordCount * Format::kDepth];
-  const BlockSource source =
-      find_source(matrix, first_row, first_column, kBlockWordCount, 2 * pair_count, buffer);
-  Floats factors[kBlockWordCount / kLaneCount];
-  for (size_t row = 0; row < kBlockWordCount; row += kLaneCount) {
-    Sizes parts[kLaneCount];
-#pragma GCC unroll 8
-    for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      const float* const values = source.get_row(row + lane);
-      Sizes sizes;
-      for (size_t pair = 0; pair < pair_count; pair += kLaneCount)
-        sizes.add_pair(values + pair, values + pair_count + pair);
-      parts[lane] = sizes;
+  constexpr size_t kLaneCount = Format::kLaneCount;
+  constexpr size_t kWidth = kLeftBlockWidth;
+  const size_t depth =
+      base::round_up(std::min(Format::kDepth, matrix.column_count - first_column), kLaneCount);
+  const size_t group_count = count_groups<Format>(depth);
+  float buffer[kWidth * Format::kDepth];
+  const BlockSource source = find_source(matrix, first_row, first_column, kWidth, depth, buffer);
+  const auto load_member = [&](size_t row, size_t group, size_t member)
+      __attribute__((always_inline)) {
+    const size_t column = group + member * group_count;
+    return column < depth ? load_floats<kLaneCount>(source.get_row(row) + column)
+                          : Floats<kLaneCount>{};
+  };
+  for (size_t row = 0; row < kWidth; row += kLaneCount) {
+    Sizes<Format> parts[kLaneCount];
+    for (size_t group = 0; group < group_count; group += kLaneCount) {
+#pragma GCC unroll 16
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        parts[lane].add_group([&](size_t member) __attribute__((always_inline)) {
+          return load_member(row + lane, group, member);
+        });
+      }
     }
-    const Floats scales = merge_parts(parts).choose_scales(Format::kMaxLeftValue, Format::kMaxNorm);
+    const Floats<kLaneCount> scales =
+        merge_parts<kLaneCount>(parts).choose_scales(Format::kMaxLeftValue);
     store_vector(scales, block.scales + row);
-    factors[row / kLaneCount] = 1 / scales;
-  }
-  for (size_t row = 0; row < kBlockWordCount; ++row) {
-    const float* const values = source.get_row(row);
-    const float factor = factors[row / kLaneCount][row % kLaneCount];
-    for (size_t pair = 0; pair < pair_count; pair += kLaneCount) {
-      store_vector(encode_left_pairs<Format>(load_floats(values + pair) * factor,
-                                             load_floats(values + pair_count + pair) * factor),
-                   block.words + row * block.kRowStride + pair);
+    float factors[kLaneCount];
+    store_vector(1 / scales, factors);
+    for (size_t group = 0; group < group_count; group += kLaneCount) {
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        store_vector(pack_left_group<Format>([&](size_t member) __attribute__((always_inline)) {
+                       return load_member(row + lane, group, member) * factors[lane];
+                     }),
+                     block.words + (row + lane) * block.kRowStride + group);
+      }
     }
   }
 }
@@ -210,22 +260,27 @@ SPOTPS_VECTORIZED void encode_block(MatrixView<float> matrix, size_t first_row, 
 template <typename Format>
 SPOTPS_VECTORIZED void encode_block(MatrixView<float> matrix, size_t first_row, size_t first_column,
                                     const float* noise,
-                                    LeftBlock<Format, LeftLayout::kPairMajor>& block) {
-  const size_t pair_count = count_pairs(std::min(Format::kDepth, matrix.row_count - first_row));
-  float buffer[Format::kDepth * kBlockWordCount];
-  const BlockSource source =
-      find_source(matrix, first_row, first_column, 2 * pair_count, kBlockWordCount, buffer);
-  Floats factors[kBlockWordCount / kLaneCount];
-  scale_columns(source, pair_count, Format::kMaxLeftValue, Format::kMaxNorm, block, factors);
-  for (size_t pair = 0; pair < pair_count; ++pair) {
+                                    LeftBlock<Format, LeftLayout::kGroupMajor>& block) {
+  constexpr size_t kLaneCount = Format::kLaneCount;
+  constexpr size_t kWidth = kLeftBlockWidth;
+  static_assert(Format::kDepth * kWidth <= kMaxNoiseCount);
+  const size_t group_count =
+      count_groups<Format>(std::min(Format::kDepth, matrix.row_count - first_row));
+  float buffer[Format::kDepth * kWidth];
+  const BlockSource source = find_source(matrix, first_row, first_column,
+                                         Format::kGroupSize * group_count, kWidth, buffer);
+  Floats<kLaneCount> factors[kWidth / kLaneCount];
+  scale_columns<Format>(source, group_count, Format::kMaxLeftValue, block, factors);
+  for (size_t group = 0; group < group_count; ++group) {
 #pragma GCC unroll 2
-    for (size_t index = 0; index < kBlockWordCount; index += kLaneCount, noise += 2 * kLaneCount) {
-      const Floats factor = factors[index / kLaneCount];
-      store_vector(encode_left_pairs<Format>(
-                       load_floats(source.get_row(pair) + index) * factor + load_floats(noise),
-                       load_floats(source.get_row(pair + pair_count) + index) * factor +
-                           load_floats(noise + kLaneCount)),
-                   block.words + pair * kBlockWordCount + index);
+    for (size_t index = 0; index < kWidth; index += kLaneCount) {
+      store_vector(pack_left_group<Format>([&](size_t member) __attribute__((always_inline)) {
+                     const float* const row = source.get_row(group + member * group_count);
+                     return load_floats<kLaneCount>(row + index) * factors[index / kLaneCount] +
+                            load_floats<kLaneCount>(noise + member * kLaneCount);
+                   }),
+                   block.words + group * kWidth + index);
+      noise += Format::kGroupSize * kLaneCount;
     }
   }
 }
@@ -233,39 +288,43 @@ SPOTPS_VECTORIZED void encode_block(MatrixView<float> matrix, size_t first_row, 
 template <typename Format>
 SPOTPS_VECTORIZED void encode_block(MatrixView<float> matrix, size_t first_row, size_t first_column,
                                     RightBlock<Format>& block) {
+  constexpr size_t kLaneCount = Format::kLaneCount;
+  constexpr size_t kVectorCount = Format::kVectorCount;
   constexpr size_t kWidth = RightBlock<Format>::kWidth;
-  const size_t pair_count = count_pairs(std::min(Format::kDepth, matrix.row_count - first_row));
+  const size_t group_count =
+      count_groups<Format>(std::min(Format::kDepth, matrix.row_count - first_row));
   float buffer[Format::kDepth * kWidth];
-  const BlockSource source =
-      find_source(matrix, first_row, first_column, 2 * pair_count, kWidth, buffer);
-  Floats factors[kWidth / kLaneCount];
-  scale_columns(source, pair_count, Format::kMaxRightValue, Format::kMaxNorm, block, factors);
-  Words sums[kWidth / kLaneCount] = {};
-  for (size_t pair = 0; pair < pair_count; ++pair) {
-    Words words[kBlockWordCount / kLaneCount] = {};
+  const BlockSource source = find_source(matrix, first_row, first_column,
+                                         Format::kGroupSize * group_count, kWidth, buffer);
+  Floats<kLaneCount> factors[kWidth / kLaneCount];
+  scale_columns<Format>(source, group_count, Format::kMaxRightValue, block, factors);
+  Words<kLaneCount> sums[kWidth / kLaneCount] = {};
+  for (size_t group = 0; group < group_count; ++group) {
+    Words<kLaneCount> words[kVectorCount] = {};
 #pragma GCC unroll 4
-    for (size_t column = 0; column < kWidth; column += kLaneCount) {
-      constexpr uint32_t kBitCount = 16 / Format::kSumsPerWord;
-      constexpr uint32_t kMask = (1 << kBitCount) - 1;
-      const Floats factor = factors[column / kLaneCount];
-      const Words first = round_values(load_floats(source.get_row(pair) + column) * factor);
-      const Words second =
-          round_values(load_floats(source.get_row(pair + pair_count) + column) * factor);
-      words[column % kBlockWordCount / kLaneCount] |=
-          ((first & kMask) | (second & kMask) << kBitCount) << column / kBlockWordCount * 16;
-      sums[column / kLaneCount] += first + second;
+    for (size_t part = 0; part < kWidth / kLaneCount; ++part) {
+      const auto get_values = [&](size_t member) __attribute__((always_inline)) {
+        const float* const row = source.get_row(group + member * group_count);
+        return load_floats<kLaneCount>(row + part * kLaneCount) * factors[part];
+      };
+      words[part % kVectorCount] |= pack_group<Format>(get_values, /*offset=*/0, sums[part])
+                                    << part / kVectorCount * 16;
     }
-    store_vector(words[0], block.words[pair]);
-    store_vector(words[1], block.words[pair] + kLaneCount);
+#pragma GCC unroll 4
+    for (size_t vector = 0; vector < kVectorCount; ++vector)
+      store_vector(words[vector], block.words[group] + vector * kLaneCount);
   }
-  if constexpr (Format::kSumsPerWord == 1) {
-    std::ranges::fill(block.initial_sums, 0);
-  } else {
-    for (size_t vector = 0; vector < 2; ++vector) {
-      store_vector((-Format::kLeftOffset * sums[vector] & 0xffff) |
-                       -Format::kLeftOffset * sums[vector + 2] << 16,
-                   block.initial_sums + vector * kLaneCount);
+  // The rounding constant in the terms of sums adds a multiple of 2^32 to these.
+#pragma GCC unroll 4
+  for (size_t vector = 0; vector < kVectorCount; ++vector) {
+    Words<kLaneCount> initial_sums = -sums[vector] * Format::kLeftOffset;
+    if constexpr (Format::kSumsPerWord == 2) {
+      initial_sums = (initial_sums & 0xffff) | -sums[vector + kVectorCount] * Format::kLeftOffset
+                                                   << 16;
     }
+    store_vector(initial_sums, block.initial_sums + vector * kLaneCount);
+  }
+  if constexpr (Format::kSumsPerWord == 2) {
     for (float& scale : block.scales) scale *= 0x1p-16F;
   }
 }
@@ -294,8 +353,7 @@ void append_left_blocks(MatrixView<float> matrix, LeftMatrix<Format, LeftLayout:
 
 template <typename Format>
 void append_left_blocks(MatrixView<float> matrix, uint64_t& random_state,
-                        LeftMatrix<Format, LeftLayout::kPairMajor>& left) {
-  static_assert(Format::kDepth <= Int8Format::kDepth);  // For the noise.
+                        LeftMatrix<Format, LeftLayout::kGroupMajor>& left) {
   SPOTPS_CHECK(matrix.is_transposed);
   const float* const noise = get_rounding_noise();
   append_blocks(matrix.row_count, matrix.column_count, left,
@@ -313,11 +371,18 @@ void append_right_blocks(MatrixView<float> matrix, RightMatrix<Format>& right) {
 }
 
 template void append_left_blocks(MatrixView<float>,
-                                 LeftMatrix<Int16Format, LeftLayout::kRowMajor>&);
-template void append_left_blocks(MatrixView<float>, LeftMatrix<Int8Format, LeftLayout::kRowMajor>&);
+                                 LeftMatrix<Avx2Int16Format, LeftLayout::kRowMajor>&);
+template void append_left_blocks(MatrixView<float>,
+                                 LeftMatrix<Avx2Int8Format, LeftLayout::kRowMajor>&);
+template void append_left_blocks(MatrixView<float>,
+                                 LeftMatrix<VnniInt8Format<256>, LeftLayout::kRowMajor>&);
 template void append_left_blocks(MatrixView<float>, uint64_t&,
-                                 LeftMatrix<Int8Format, LeftLayout::kPairMajor>&);
-template void append_right_blocks(MatrixView<float>, RightMatrix<Int16Format>&);
-template void append_right_blocks(MatrixView<float>, RightMatrix<Int8Format>&);
+                                 LeftMatrix<Avx2Int8Format, LeftLayout::kGroupMajor>&);
+template void append_left_blocks(MatrixView<float>, uint64_t&,
+                                 LeftMatrix<VnniInt8Format<64>, LeftLayout::kGroupMajor>&);
+template void append_right_blocks(MatrixView<float>, RightMatrix<Avx2Int16Format>&);
+template void append_right_blocks(MatrixView<float>, RightMatrix<Avx2Int8Format>&);
+template void append_right_blocks(MatrixView<float>, RightMatrix<VnniInt8Format<64>>&);
+template void append_right_blocks(MatrixView<float>, RightMatrix<VnniInt8Format<256>>&);
 
 }  // namespace spotps::models::dcn

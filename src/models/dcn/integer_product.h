@@ -6,16 +6,14 @@
 
 namespace spotps::models::dcn {
 
-enum class IntegerKernel { kAvx2, kAvx512Vnni };
-
 // Returns those that the processor supports and ONEDNN_MAX_CPU_ISA allows, the fastest last.
 // Requires load_onednn.
 std::vector<IntegerKernel> list_integer_kernels();
 
 // Multiplies on the calling thread. product is row-major, without padding. Requires equal depths
-// above 0, and a supported kernel.
+// above 0, and support for Format::kKernel.
 template <typename Format, LeftLayout kLayout>
-void multiply_blocks(IntegerKernel kernel, const LeftMatrix<Format, kLayout>& left,
-                     const RightMatrix<Format>& right, float* product, ProductMode mode);
+void multiply_blocks(const LeftMatrix<Format, kLayout>& left, const RightMatrix<Format>& right,
+                     float* product, ProductMode mode);
 
 }  // namespace spotps::models::dcn

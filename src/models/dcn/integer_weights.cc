@@ -5,21 +5,20 @@
 namespace spotps::models::dcn {
 namespace {
 
-using ForwardFormat = Int16Format;
-using BackwardFormat = Int8Format;
-
 // The weights' gradients do not fit the cache, so each pass over them adds this many rows.
 constexpr size_t kDeferredRowCount = 256;
 
+template <typename Formats>
 struct LayerWeights {
-  RightMatrix<ForwardFormat> forward;
-  RightMatrix<BackwardFormat> backward;
+  RightMatrix<typename Formats::Outputs> forward;
+  RightMatrix<typename Formats::InputGradients> backward;
 };
 
+template <typename Formats>
 class IntegerProducts final : public LayerProducts<float> {
  public:
-  IntegerProducts(const Shape& shape, IntegerKernel kernel, std::span<const LayerWeights> weights)
-      : shape_(shape), kernel_(kernel), weights_(weights), deferred_rows_(weights.size()) {
+  IntegerProducts(const Shape& shape, std::span<const LayerWeights<Formats>> weights)
+      : shape_(shape), weights_(weights), deferred_rows_(weights.size()) {
     for (size_t index = 0; index < weights.size(); ++index) clear_deferred_rows(index);
   }
 
@@ -45,7 +44,7 @@ class IntegerProducts final : public LayerProducts<float> {
     for (size_t index = 0; index < deferred_rows_.size(); ++index) {
       const DeferredRows& rows = deferred_rows_[index];
       if (rows.inputs.get_depth() == 0) continue;
-      multiply_blocks(kernel_, rows.output_gradients, rows.inputs,
+      multiply_blocks(rows.output_gradients, rows.inputs,
                       parameter_gradients + shape_.layers[index].weight_offset, ProductMode::kAdd);
       clear_deferred_rows(index);
     }
@@ -54,8 +53,8 @@ class IntegerProducts final : public LayerProducts<float> {
  private:
   // The factors of a layer's weight gradients.
   struct DeferredRows {
-    LeftMatrix<BackwardFormat, LeftLayout::kPairMajor> output_gradients;
-    RightMatrix<BackwardFormat> inputs;
+    LeftMatrix<typename Formats::WeightGradients, LeftLayout::kGroupMajor> output_gradients;
+    RightMatrix<typename Formats::WeightGradients> inputs;
   };
 
   void clear_deferred_rows(size_t index) {
@@ -69,22 +68,21 @@ class IntegerProducts final : public LayerProducts<float> {
                      const RightMatrix<Format>& weights, float* product, ProductMode mode) const {
     blocks.reset(rows.row_count, rows.column_count);
     append_left_blocks(rows, blocks);
-    multiply_blocks(kernel_, blocks, weights, product, mode);
+    multiply_blocks(blocks, weights, product, mode);
   }
 
   const Shape& shape_;
-  const IntegerKernel kernel_;
-  const std::span<const LayerWeights> weights_;
+  const std::span<const LayerWeights<Formats>> weights_;
   std::vector<DeferredRows> deferred_rows_;
-  LeftMatrix<ForwardFormat, LeftLayout::kRowMajor> inputs_;
-  LeftMatrix<BackwardFormat, LeftLayout::kRowMajor> output_gradients_;
+  LeftMatrix<typename Formats::Outputs, LeftLayout::kRowMajor> inputs_;
+  LeftMatrix<typename Formats::InputGradients, LeftLayout::kRowMajor> output_gradients_;
   uint64_t random_state_ = 0;
 };
 
+template <typename Formats>
 class IntegerWeights final : public NetworkWeights<float> {
  public:
-  IntegerWeights(const Shape& shape, IntegerKernel kernel)
-      : shape_(shape), kernel_(kernel), layers_(shape.layers.size()) {}
+  explicit IntegerWeights(const Shape& shape) : shape_(shape), layers_(shape.layers.size()) {}
 
   void load_parameters(std::span<const float> parameters, base::Parallelism parallelism) override {
     parameters_ = parameters.data();
@@ -104,25 +102,25 @@ class IntegerWeights final : public NetworkWeights<float> {
   }
 
   const float* get_parameters() const override { return parameters_; }
-  size_t get_batch_size() const override { return BackwardFormat::kDepth; }
-  size_t get_row_multiple() const override { return BackwardFormat::kDepth; }
+  size_t get_batch_size() const override { return Formats::WeightGradients::kDepth; }
+  size_t get_row_multiple() const override { return Formats::WeightGradients::kDepth; }
 
   std::unique_ptr<LayerProducts<float>> make_products() const override {
-    return std::make_unique<IntegerProducts>(shape_, kernel_, layers_);
+    return std::make_unique<IntegerProducts<Formats>>(shape_, layers_);
   }
 
  private:
   const Shape& shape_;
-  const IntegerKernel kernel_;
   const float* parameters_ = nullptr;
-  std::vector<LayerWeights> layers_;
+  std::vector<LayerWeights<Formats>> layers_;
 };
 
 }  // namespace
 
 std::unique_ptr<NetworkWeights<float>> make_integer_weights(const Shape& shape,
                                                             IntegerKernel kernel) {
-  return std::make_unique<IntegerWeights>(shape, kernel);
+  if (kernel == IntegerKernel::kAvx2) return std::make_unique<IntegerWeights<Avx2Formats>>(shape);
+  return std::make_unique<IntegerWeights<VnniFormats>>(shape);
 }
 
 }  // namespace spotps::models::dcn
