@@ -52,6 +52,16 @@ const std::byte* replace_null(const std::byte* pointer, const void* replacement)
       (std::bit_cast<uintptr_t>(replacement) & -uintptr_t{pointer == nullptr}));
 }
 
+// Stores the index of each nullptr in rows, and returns their number.
+size_t list_absent_rows(std::span<std::byte* const> rows, uint16_t* indexes) {
+  size_t absent_count = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    indexes[absent_count] = index;
+    absent_count += size_t{rows[index] == nullptr};
+  }
+  return absent_count;
+}
+
 }  // namespace
 
 RowTable::RowTable(MemoryPool& pool, size_t row_bytes, uint64_t salt)
@@ -80,9 +90,23 @@ void RowTable::find_rows(std::span<const uint64_t> hashes, std::byte** rows) con
   }
 }
 
+void RowTable::restore_found_rows(std::span<const uint64_t> hashes, std::byte* const* found_rows,
+                                  std::byte** rows) const {
+  std::copy_n(found_rows, hashes.size(), rows);
+  std::array<uint16_t, kMaxBatchSize> indexes;
+  const size_t absent_count = list_absent_rows({rows, hashes.size()}, indexes.data());
+  std::array<uint64_t, kMaxBatchSize> absent_hashes;
+  for (size_t index = 0; index < absent_count; ++index)
+    absent_hashes[index] = hashes[indexes[index]];
+  std::array<std::byte*, kMaxBatchSize> later_rows;
+  find_rows({absent_hashes.data(), absent_count}, later_rows.data());
+  for (size_t index = 0; index < absent_count; ++index) rows[indexes[index]] = later_rows[index];
+}
+
 // New rows are modified first and inserted afterwards, because an insertion moves other rows.
-void RowTable::modify_rows(std::span<const uint64_t> hashes,
+void RowTable::modify_rows(RowHashes target,
                            absl::FunctionRef<void(const RowBatch&)> modify_batch) {
+  const auto [hashes, found_rows] = target;
   const size_t record_bytes = map_.get_record_bytes();
   constexpr size_t kRecordWordCount = kMaxRecordBytes / sizeof(uint64_t);
   absl::FixedArray<uint64_t, kMaxBatchSize * kRecordWordCount> record_words(hashes.size() *
@@ -94,17 +118,17 @@ void RowTable::modify_rows(std::span<const uint64_t> hashes,
   std::array<uint16_t, kMaxBatchSize> indexes;
   // The lookups of a load in order of hash would all search the same cluster.
   const bool fills_empty_range =
-      hashes.size() > kMaxBatchSize &&
+      found_rows == nullptr && hashes.size() > kMaxBatchSize &&
       map_.copy_records(hashes.front(), hashes.back(), {new_records, record_bytes}) == 0;
   for (size_t first_index = 0; first_index < hashes.size(); first_index += kMaxBatchSize) {
     const std::span<const uint64_t> batch =
         hashes.subspan(first_index, std::min(kMaxBatchSize, hashes.size() - first_index));
-    fills_empty_range ? rows.fill(nullptr) : find_rows(batch, rows.data());
-    size_t absent_count = 0;
-    for (size_t index = 0; index < batch.size(); ++index) {
-      indexes[absent_count] = index;
-      absent_count += size_t{rows[index] == nullptr};
+    if (found_rows != nullptr) {
+      restore_found_rows(batch, found_rows + first_index, rows.data());
+    } else {
+      fills_empty_range ? rows.fill(nullptr) : find_rows(batch, rows.data());
     }
+    const size_t absent_count = list_absent_rows({rows.data(), batch.size()}, indexes.data());
     size_t new_count = 0;
     for (const size_t index : std::span(indexes).first(absent_count)) {
       if (last_new_row == nullptr || hashes[first_index + index - 1] != batch[index]) {

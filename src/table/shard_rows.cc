@@ -94,7 +94,7 @@ void ShardRows::apply_slice(const protocol::Slice& slice, float staleness_fracti
 }
 
 void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
-                          std::span<const uint64_t> hashes, std::byte* block_reply) {
+                          std::span<const uint64_t> hashes, std::byte* block_reply) const {
   std::array<std::byte*, RowTable::kMaxBatchSize> rows;
   if (const auto entry = tables_.find(block.table); entry != tables_.end()) {
     entry->second.find_rows(hashes, rows.data());
@@ -120,8 +120,11 @@ void ShardRows::read_rows(const protocol::Block& block, size_t first_index,
 
 void ShardRows::read_quantized_rows(const protocol::Block& block, size_t first_index,
                                     std::span<const uint64_t> hashes,
-                                    std::span<std::byte* const> rows, std::byte* block_reply) {
-  auto& encoded_rows = tables_.at(block.table).encoded_rows;
+                                    std::span<std::byte* const> rows,
+                                    std::byte* block_reply) const {
+  const Table& source = tables_.at(block.table);
+  const std::scoped_lock lock(source.encoded_rows_mutex);
+  auto& encoded_rows = source.encoded_rows;
   const size_t reply_bytes = schema_.get_reply_bytes(block);
   for (size_t index = 0; index < hashes.size(); ++index) {
     const std::span<std::byte> reply(block_reply + (first_index + index) * reply_bytes,
@@ -147,27 +150,38 @@ ShardRows::Table& ShardRows::get_or_create_table(uint32_t table) {
   return tables_.try_emplace(table, *pool_, row_bytes, salt_).first->second;
 }
 
-void ShardRows::modify_rows(uint32_t table, std::span<const uint64_t> hashes,
+RowHashes ShardRows::find_rows_to_write(uint32_t table, std::span<const uint64_t> hashes,
+                                        std::byte** rows) const {
+  const auto entry = tables_.find(table);
+  if (entry == tables_.end() || !entry->second.has_wide_rows()) return {hashes};
+  for (size_t offset = 0; offset < hashes.size(); offset += RowTable::kMaxBatchSize) {
+    entry->second.find_rows(
+        hashes.subspan(offset, std::min(RowTable::kMaxBatchSize, hashes.size() - offset)),
+        rows + offset);
+  }
+  return {hashes, rows};
+}
+
+void ShardRows::modify_rows(uint32_t table, RowHashes rows,
                             absl::FunctionRef<void(const RowBatch&)> modify_batch) {
   Table& target = get_or_create_table(table);
-  target.modify_rows(hashes, [&](const RowBatch& batch) {
+  target.modify_rows(rows, [&](const RowBatch& batch) {
     for (TableCursor* cursor : target.cursors) cursor->preserve_rows(batch);
     target.changes.add_hashes(batch.hashes);
     modify_batch(batch);
   });
   if (schema_.find_window_optimizer(table) == nullptr) return;
-  target.window_hashes.insert(hashes.begin(), hashes.end());
+  target.window_hashes.insert(rows.hashes.begin(), rows.hashes.end());
 }
 
-void ShardRows::modify_wide_rows(uint32_t table, std::span<const uint64_t> hashes,
-                                 uint64_t rounding_seed,
+void ShardRows::modify_wide_rows(uint32_t table, RowHashes rows, uint64_t rounding_seed,
                                  absl::FunctionRef<void(const RowBatch&)> modify_batch) {
   const protocol::RowLayout& layout = schema_.get_kernel(table).get_layout();
-  if (!layout.is_narrow) return modify_rows(table, hashes, modify_batch);
-  WideRows wide(layout, std::min(hashes.size(), RowTable::kMaxBatchSize));
+  if (!layout.is_narrow) return modify_rows(table, rows, modify_batch);
+  WideRows wide(layout, std::min(rows.hashes.size(), RowTable::kMaxBatchSize));
   const uint64_t table_seed = derive_table_seed(rounding_seed, table);
   std::array<uint16_t, RowTable::kMaxBatchSize> new_indexes;
-  modify_rows(table, hashes, [&](const RowBatch& batch) {
+  modify_rows(table, rows, [&](const RowBatch& batch) {
     auto new_index = batch.new_indexes.begin();
     for (size_t offset = 0; offset < batch.rows.size(); offset += wide.get_batch_size()) {
       const size_t count = std::min(wide.get_batch_size(), batch.rows.size() - offset);
@@ -184,25 +198,25 @@ void ShardRows::modify_wide_rows(uint32_t table, std::span<const uint64_t> hashe
   });
 }
 
-void ShardRows::write_rows(const protocol::Block& block, size_t first_index,
-                           std::span<const uint64_t> hashes, float staleness_fraction,
-                           uint8_t admission_epoch, uint64_t rounding_seed) {
+void ShardRows::write_rows(const protocol::Block& block, size_t first_index, RowHashes rows,
+                           float staleness_fraction, uint8_t admission_epoch,
+                           uint64_t rounding_seed) {
   const RowKernel& kernel = schema_.get_kernel(block.table);
   if (protocol::is_assignment(block.operation) || block.operation == Operation::kAssignValues)
     drop_encoded_rows(block.table);
   if (has_narrow_rows(block, kernel.get_layout())) {
-    return modify_rows(block.table, hashes, [&](const RowBatch& batch) {
+    return modify_rows(block.table, rows, [&](const RowBatch& batch) {
       assign_rows(block, first_index + batch.first_index, make_part_layout(kernel.get_layout()),
                   /*rule_version=*/0, batch);
     });
   }
   if (const EmbeddingKernel* const embedding = schema_.find_embedding_kernel(block)) {
-    return modify_rows(block.table, hashes, [&](const RowBatch& batch) {
+    return modify_rows(block.table, rows, [&](const RowBatch& batch) {
       embedding->apply_updates(block, first_index + batch.first_index, batch, staleness_fraction,
                                derive_table_seed(rounding_seed, block.table));
     });
   }
-  modify_wide_rows(block.table, hashes, rounding_seed, [&](const RowBatch& batch) {
+  modify_wide_rows(block.table, rows, rounding_seed, [&](const RowBatch& batch) {
     if (protocol::is_assignment(block.operation)) {
       return assign_rows(block, first_index + batch.first_index, kernel.get_layout(),
                          schema_.get_rule_version(), batch);
@@ -232,7 +246,7 @@ bool ShardRows::advance_step(int64_t previous_window_number, int64_t window_numb
     std::vector<uint64_t> hashes(std::clamp<size_t>(
         kStepValueCount / schema_.get_kernel(table).get_layout().dimension, 1, open_hashes.size()));
     std::copy_n(open_hashes.begin(), hashes.size(), hashes.begin());
-    modify_rows(table, hashes, [&](const RowBatch& batch) {
+    modify_rows(table, {hashes}, [&](const RowBatch& batch) {
       for (std::byte* const row : batch.rows) {
         schema_.find_window_optimizer(table)->take_step(row, previous_window_number, window_number,
                                                         reported_example_count);
@@ -290,8 +304,8 @@ Status ShardRows::insert_packed_rows(uint32_t table, std::span<const std::byte> 
                stride - kKeyBytes, batch.rows[index]);
     }
   };
-  format == RowFormat::kServer ? modify_rows(table, hashes, copy_batch)
-                               : modify_wide_rows(table, hashes, /*rounding_seed=*/0, copy_batch);
+  format == RowFormat::kServer ? modify_rows(table, {hashes}, copy_batch)
+                               : modify_wide_rows(table, {hashes}, /*rounding_seed=*/0, copy_batch);
   return {};
 }
 

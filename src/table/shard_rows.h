@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "table/change_filter.h"
@@ -25,7 +26,8 @@ enum class ScanPurpose {
   kDelta,  // Omits most rows that have not changed since the tracking was last restarted.
 };
 
-// One shard's rows in all tables of the job. Not thread-safe.
+// One shard's rows in all tables of the job. Only its const functions, and those of its cursors
+// beside them, may run concurrently.
 class ShardRows {
  public:
   ShardRows(const TableSchema& schema, std::shared_ptr<MemoryPool> pool, uint64_t salt);
@@ -39,10 +41,14 @@ class ShardRows {
   // Both take the hashes of a validated block's keys from first_index on; a read takes at most
   // RowTable::kMaxBatchSize.
   void read_rows(const protocol::Block& block, size_t first_index, std::span<const uint64_t> hashes,
-                 std::byte* block_reply);
-  void write_rows(const protocol::Block& block, size_t first_index,
-                  std::span<const uint64_t> hashes, float staleness_fraction,
-                  uint8_t admission_epoch, uint64_t rounding_seed);
+                 std::byte* block_reply) const;
+  void write_rows(const protocol::Block& block, size_t first_index, RowHashes rows,
+                  float staleness_fraction, uint8_t admission_epoch, uint64_t rounding_seed);
+
+  // Returns the target for a later write_rows. If the table's rows never move, it looks them up
+  // now, and stores one for each of hashes in rows.
+  RowHashes find_rows_to_write(uint32_t table, std::span<const uint64_t> hashes,
+                               std::byte** rows) const;
 
   // Takes the step of the windowed optimizers for a log batch that advances window_number.
   // See WindowOptimizer::take_step.
@@ -89,19 +95,20 @@ class ShardRows {
     // The hash of every row that may have a gradient in the open window.
     absl::btree_set<uint64_t> window_hashes;
     // The replies to quantized reads since the values last changed, by hash and bit count.
-    absl::flat_hash_map<std::pair<uint64_t, uint8_t>, base::Buffer> encoded_rows;
+    mutable absl::flat_hash_map<std::pair<uint64_t, uint8_t>, base::Buffer> encoded_rows;
+    mutable std::mutex encoded_rows_mutex;  // For concurrent reads.
   };
 
   Table& get_or_create_table(uint32_t table);
   // Encodes a row once for all reads of a window.
   void read_quantized_rows(const protocol::Block& block, size_t first_index,
                            std::span<const uint64_t> hashes, std::span<std::byte* const> rows,
-                           std::byte* block_reply);
+                           std::byte* block_reply) const;
   void drop_encoded_rows(uint32_t table);
-  void modify_rows(uint32_t table, std::span<const uint64_t> hashes,
+  void modify_rows(uint32_t table, RowHashes rows,
                    absl::FunctionRef<void(const RowBatch&)> modify_batch);
   // Passes the rows in RowFormat::kLayout.
-  void modify_wide_rows(uint32_t table, std::span<const uint64_t> hashes, uint64_t rounding_seed,
+  void modify_wide_rows(uint32_t table, RowHashes rows, uint64_t rounding_seed,
                         absl::FunctionRef<void(const RowBatch&)> modify_batch);
 
   const TableSchema& schema_;

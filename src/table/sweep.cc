@@ -1,5 +1,7 @@
 #include "table/sweep.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 #include <array>
 
@@ -12,6 +14,8 @@ namespace {
 constexpr uint64_t kStepKeyCount = 256;
 // These take about 50 us.
 constexpr uint64_t kYieldKeyCount = 512;
+// The rows of this many keys stay in the L2 cache from their lookup until their update.
+constexpr uint64_t kMaxLookupKeyCount = 8192;
 // Consecutive hashes fill several pages of the table with one call.
 constexpr size_t kAssignmentBatchSize = size_t{1} << 16;
 
@@ -74,13 +78,71 @@ void Sweep::close_window(int64_t previous_window_number, int64_t window_number,
   }
   if (deferred_ == nullptr)
     return rows_.close_window(previous_window_number, window_number, reported_example_count);
+  lock_rows();
   ++deferred_step_count_;
   deferred_->push_back([=](ShardRows& rows) {
     return rows.advance_step(previous_window_number, window_number, reported_example_count);
   });
 }
 
+void Sweep::stop_deferring() {
+  lock_rows();
+  deferred_step_count_ = 0;
+  finish();
+}
+
 void Sweep::finish() {
+  run_operations();
+  if (write_lock_.owns_lock()) write_lock_.unlock();
+}
+
+void Sweep::lock_rows() {
+  if (write_lock_.mutex() != nullptr && !write_lock_.owns_lock()) write_lock_.lock();
+}
+
+void Sweep::run_operations() {
+  const auto is_read = [](const BlockOperation& operation) {
+    return protocol::is_read(operation.block->operation);
+  };
+  if (std::ranges::all_of(operations_, is_read)) {
+    run_interleaved_operations();
+  } else if (yield_ && rows_.has_windowed_table() && key_count_ <= kMaxLookupKeyCount &&
+             std::ranges::none_of(operations_, is_read)) {
+    run_operations_after_lookups();
+  } else {
+    lock_rows();
+    run_interleaved_operations();
+  }
+  operations_.clear();
+  key_count_ = 0;
+}
+
+// The lookups take most of the time, and other threads can read meanwhile.
+void Sweep::run_operations_after_lookups() {
+  absl::FixedArray<uint64_t, 2 * kYieldKeyCount> hashes(key_count_);
+  absl::FixedArray<std::byte*, 2 * kYieldKeyCount> found_rows(key_count_);
+  absl::FixedArray<RowHashes> targets(operations_.size());
+  for (const BlockOperation& operation : operations_)
+    operation.prefetch_input(operation.block->key_count);
+  size_t offset = 0;
+  for (size_t index = 0; index < operations_.size(); ++index) {
+    const protocol::Block& block = *operations_[index].block;
+    targets[index] = rows_.find_rows_to_write(
+        block.table,
+        operations_[index].decoder.decode_hashes({hashes.data() + offset, block.key_count}),
+        found_rows.data() + offset);
+    offset += block.key_count;
+  }
+  lock_rows();
+  for (size_t index = 0; index < operations_.size(); ++index) {
+    const BlockOperation& operation = operations_[index];
+    if (targets[index].hashes.empty()) continue;
+    rows_.write_rows(*operation.block, 0, targets[index], operation.staleness_fraction,
+                     operation.admission_epoch, operation.rounding_seed);
+  }
+}
+
+void Sweep::run_interleaved_operations() {
   const uint64_t step_count =
       operations_.size() <= 1 ? 1 : key_count_ / operations_.size() / kStepKeyCount + 1;
   for (uint64_t step = 1; step <= step_count; ++step) {
@@ -91,8 +153,6 @@ void Sweep::finish() {
       advance_operation(operations_[index], max_hash);
     }
   }
-  operations_.clear();
-  key_count_ = 0;
 }
 
 void Sweep::advance_operation(BlockOperation& operation, uint64_t max_hash) {
@@ -107,18 +167,19 @@ void Sweep::advance_operation(BlockOperation& operation, uint64_t max_hash) {
     if (protocol::is_read(block.operation)) {
       rows_.read_rows(block, first_index, hashes, operation.reply);
     } else {
-      rows_.write_rows(block, first_index, hashes, operation.staleness_fraction,
+      rows_.write_rows(block, first_index, {hashes}, operation.staleness_fraction,
                        operation.admission_epoch, operation.rounding_seed);
     }
   }
 }
 
 void Sweep::assign_rows(const protocol::Block& block, uint64_t rounding_seed) {
-  finish();
+  run_operations();
+  lock_rows();
   std::vector<uint64_t> buffer(std::min<size_t>(block.key_count, kAssignmentBatchSize));
   for (protocol::HashDecoder decoder = block.make_decoder(); !decoder.is_finished();) {
     const size_t first_index = decoder.get_index();
-    rows_.write_rows(block, first_index, decoder.decode_hashes(buffer), /*staleness_fraction=*/0,
+    rows_.write_rows(block, first_index, {decoder.decode_hashes(buffer)}, /*staleness_fraction=*/0,
                      /*admission_epoch=*/0, rounding_seed);
   }
 }

@@ -2,6 +2,8 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <mutex>
+#include <shared_mutex>
 #include <vector>
 
 #include "table/shard_rows.h"
@@ -22,9 +24,15 @@ class Sweep {
   // it, until stop_deferring. Their slices and outputs must stay valid until they have run.
   // If yield is set and the job has windows, add_update finishes the sweep and calls it after every
   // few hundred keys. It may read the rows, which then have only whole slices.
+  // If write_mutex is set, the sweep holds it from a change of the rows until they have only whole
+  // slices again. With a shared lock, other threads may call get_deferred_step_count, and read the
+  // rows if it is 0.
   explicit Sweep(ShardRows& rows, std::vector<DeferredOperation>* deferred = nullptr,
-                 absl::AnyInvocable<void()> yield = nullptr)
-      : rows_(rows), deferred_(deferred), yield_(std::move(yield)) {}
+                 absl::AnyInvocable<void()> yield = nullptr,
+                 std::shared_mutex* write_mutex = nullptr)
+      : rows_(rows), deferred_(deferred), yield_(std::move(yield)) {
+    if (write_mutex != nullptr) write_lock_ = std::unique_lock(*write_mutex, std::defer_lock);
+  }
 
   void add_read(const protocol::Slice& slice, std::byte* output);
   // rounding_seed differs between commits, and decides how narrow rows are rounded.
@@ -39,7 +47,7 @@ class Sweep {
   // Returns the number of steps since the last stop_deferring.
   size_t get_deferred_step_count() const { return deferred_step_count_; }
   // Requires that all deferred operations have run.
-  void stop_deferring() { deferred_step_count_ = 0; }
+  void stop_deferring();
 
  private:
   struct BlockOperation {
@@ -55,11 +63,18 @@ class Sweep {
 
   void add_operation(const BlockOperation& operation);
   void assign_rows(const protocol::Block& block, uint64_t rounding_seed);
+  void lock_rows();
+  // Completes the added operations, and keeps write_lock_.
+  void run_operations();
+  void run_interleaved_operations();
+  // Requires that all are updates.
+  void run_operations_after_lookups();
   void advance_operation(BlockOperation& operation, uint64_t max_hash);
 
   ShardRows& rows_;
   std::vector<DeferredOperation>* const deferred_;
   absl::AnyInvocable<void()> yield_;
+  std::unique_lock<std::shared_mutex> write_lock_;
   size_t deferred_step_count_ = 0;
   std::vector<BlockOperation> operations_;
   uint64_t key_count_ = 0;

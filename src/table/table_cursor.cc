@@ -21,7 +21,7 @@ void TableCursor::preserve_rows(const RowBatch& batch) {
   for (const size_t index : batch.new_indexes) is_new[index] = true;
   const size_t read_count =
       std::ranges::lower_bound(batch.hashes, next_hash_) - batch.hashes.begin();
-  saved_rows_.modify_rows(batch.hashes.subspan(read_count), [&](const RowBatch& saved) {
+  saved_rows_.modify_rows({batch.hashes.subspan(read_count)}, [&](const RowBatch& saved) {
     for (const size_t index : saved.new_indexes) {
       if (is_new[read_count + index]) continue;
       std::memcpy(saved.rows[index], batch.rows[read_count + index], row_bytes);

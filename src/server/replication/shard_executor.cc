@@ -18,7 +18,8 @@ ShardExecutor::ShardExecutor(std::shared_ptr<table::ShardRows> rows, TaskRunner 
     : rows_(std::move(rows)),
       compute_runner_(std::move(compute_runner)),
       step_runner_(step_runner ? std::move(step_runner) : TaskRunner(compute_runner_)),
-      sweep_(*rows_, &deferred_operations_, [this] { run_interrupting_reads(); }),
+      sweep_(
+          *rows_, &deferred_operations_, [this] { run_interrupting_reads(); }, &rows_mutex_),
       sizes_(measure_sizes()) {}
 
 // A queued task may own a cursor, which needs its tables when it is destroyed.
@@ -51,7 +52,17 @@ void ShardExecutor::run_queued_tasks() {
   }
 }
 
+bool ShardExecutor::try_read_concurrently(SweepTask& task, size_t part_index) {
+  const std::shared_lock lock(rows_mutex_, std::try_to_lock);
+  if (!lock.owns_lock() || sweep_.get_deferred_step_count() > 0) return false;
+  table::Sweep sweep(*rows_);
+  task.add_to_sweep(part_index, sweep);
+  sweep.finish();
+  return true;
+}
+
 void ShardExecutor::run_overtaking_read(std::shared_ptr<SweepTask> task, size_t part_index) {
+  if (try_read_concurrently(*task, part_index)) return task->finish_part();
   std::unique_lock lock(mutex_);
   overtaking_reads_.push_back({std::move(task), part_index});
   if (is_running_) return has_overtaking_reads_.store(true, std::memory_order_relaxed);
@@ -193,7 +204,8 @@ ShardScan::ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> execut
       executor_(std::move(executor)),
       cursor_(std::make_shared<std::optional<table::ShardCursor>>()) {
   auto open_cursor = [cursor = cursor_, rows = executor_->rows_, format, purpose,
-                      chunk_bytes = context.get_options().scan_chunk_bytes](table::ShardRows&) {
+                      chunk_bytes =
+                          context.get_options().scan_chunk_bytes](const table::ShardRows&) {
     cursor->emplace(rows, chunk_bytes, format, purpose);
   };
   executor_->queue_task(std::move(open_cursor));
@@ -201,13 +213,14 @@ ShardScan::ShardScan(NodeContext& context, std::shared_ptr<ShardExecutor> execut
 
 ShardScan::~ShardScan() {
   *is_destroyed_ = true;
-  executor_->queue_task([cursor = std::move(cursor_)](table::ShardRows&) { cursor->reset(); });
+  executor_->queue_task(
+      [cursor = std::move(cursor_)](const table::ShardRows&) { cursor->reset(); });
 }
 
 void ShardScan::read_chunk(absl::AnyInvocable<void(const Chunk&)> on_read, ChunkProcessor process) {
   executor_->post_task([cursor = cursor_, is_destroyed = is_destroyed_,
                         loop_runner = context_.get_loop_runner(), on_read = std::move(on_read),
-                        process = std::move(process)](table::ShardRows&) mutable {
+                        process = std::move(process)](const table::ShardRows&) mutable {
     Chunk chunk = (*cursor)->read_chunk();
     if (process) process(**cursor, chunk);
     loop_runner([is_destroyed, chunk = std::move(chunk), on_read = std::move(on_read)]() mutable {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <vector>
 
 #include "server/node_context.h"
@@ -31,19 +32,20 @@ class SweepTask {
   virtual std::optional<AppliedPrefix> get_end_prefix() const { return std::nullopt; }
 };
 
-// Gives tasks exclusive access to a replica's rows, in the order in which they were queued. It has
+// Runs tasks on a replica's rows one at a time, in the order in which they were queued. It has
 // no thread of its own, and no thread waits for it: a compute thread that finds it idle runs the
 // queued tasks, and one that finds it busy leaves its task to the other. Thread-safe.
 //
-// Only an overtaking read breaks that order: it waits for no queued task, and interrupts the
-// running ones between two commits. See journal/overtaking-reads.md.
+// Only an overtaking read breaks that order: it runs on its caller's thread, beside other reads
+// and the running task. If that task is changing rows, the read follows its current commit. See
+// journal/overtaking-reads.md.
 //
 // A window's step takes long, so the windowed tables are detached for it, and get a second queue
 // with the step and their later operations. Each table still sees its operations in order, and a
 // RowTask waits until the tables are attached again. See journal/window-step.md.
 class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
  public:
-  using RowTask = absl::AnyInvocable<void(table::ShardRows&)>;
+  using RowTask = absl::AnyInvocable<void(const table::ShardRows&)>;
 
   struct Sizes {
     uint64_t row_count = 0;
@@ -77,7 +79,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   std::optional<AppliedPrefix> get_swept_prefix() const;
 
   // Runs task, which only reads, before the queued tasks, and runs none of those. If another thread
-  // is running tasks, it returns at once, and that thread runs task.
+  // is changing the rows, it returns at once, and that thread runs task.
   void run_overtaking_read(std::shared_ptr<SweepTask> task, size_t part_index);
 
   Sizes get_sizes() const;
@@ -92,6 +94,8 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   };
 
   void queue_entry(Entry entry);
+  // Returns false if the rows are being changed, or lack a deferred step.
+  bool try_read_concurrently(SweepTask& task, size_t part_index);
   // Requires the mutex.
   bool has_runnable_work() const;
   // Runs entries, and releases lock in between. Requires that no thread is running tasks.
@@ -108,6 +112,8 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   const std::shared_ptr<table::ShardRows> rows_;
   const TaskRunner compute_runner_;
   const TaskRunner step_runner_;
+  // Concurrent reads share it, and sweep_ holds it while it changes the rows.
+  std::shared_mutex rows_mutex_;
   // These belong to the thread that set is_running_.
   std::vector<table::Sweep::DeferredOperation> deferred_operations_;
   table::Sweep sweep_;

@@ -4,7 +4,9 @@
 
 #include <numeric>
 #include <random>
+#include <thread>
 
+#include "base/background_threads.h"
 #include "protocol/table_spec.h"
 
 namespace spotps::server {
@@ -65,7 +67,7 @@ class ManualExecutor {
                 [=, this] { record_result(name, base::hash_bytes(reply.span())); });
   }
   void queue_row_task(const std::string& name) {
-    executor_->queue_task([=, this](table::ShardRows& rows) {
+    executor_->queue_task([=, this](const table::ShardRows& rows) {
       record_result(name,
                     base::hash_bytes(rows.copy_packed_rows(kSparseTable, kKeys),
                                      base::hash_bytes(rows.copy_packed_rows(kDenseTable, kKeys))));
@@ -81,19 +83,24 @@ class ManualExecutor {
       const std::string& name, const std::function<void()>& on_sweep = [] {}) {
     executor_->run_overtaking_read(make_task(name, on_sweep, std::nullopt), 0);
   }
-  // Each commit has enough keys that a read may follow it.
-  void queue_commits(protocol::LogIndex index, const std::function<void(int)>& on_commit) {
+  // Each commit has enough keys that a read may follow it. With is_locked, on_commit is called
+  // while the rows are being changed.
+  void queue_commits(protocol::LogIndex index, const std::function<void(int)>& on_commit,
+                     bool is_locked = false) {
     std::vector<uint64_t> keys(1000);
     std::iota(keys.begin(), keys.end(), 0);
     const std::vector<float> ones(keys.size(), 1);
     const auto task = std::make_shared<CallbackTask>();
-    task->on_sweep = [on_commit,
+    task->on_sweep = [on_commit, is_locked,
+                      assignment = make_slice(kSparseTable, Operation::kAssign,
+                                              std::vector(kKeys.size() * kDimension, 0.0F)),
                       slice = protocol::decode_slices(
                                   protocol::encode_slice(0, kCountTable, Operation::kUpdate, keys,
                                                          std::as_bytes(std::span(ones))))
                                   ->front()](table::Sweep& sweep) {
       for (int commit = 0; commit < 3; ++commit) {
-        on_commit(commit);
+        if (is_locked) sweep.add_update(assignment, 0);
+        std::thread(on_commit, commit).join();
         sweep.add_update(slice, 0);
       }
     };
@@ -185,7 +192,7 @@ TEST(ShardExecutorTest, OnlyReadsOfWindowedTablesAndRowTasksWaitForAStep) {
   EXPECT_NE(executor.get_results().at("dense after"), executor.get_results().at("dense before"));
 }
 
-TEST(ShardExecutorTest, AnOvertakingReadWaitsOnlyForTheRunningTasks) {
+TEST(ShardExecutorTest, AnOvertakingReadWaitsForNoTaskThatChangesNoRows) {
   ManualExecutor executor;
   executor.queue_batch(1, [&] {
     executor.queue_batch(2);
@@ -197,21 +204,35 @@ TEST(ShardExecutorTest, AnOvertakingReadWaitsOnlyForTheRunningTasks) {
   EXPECT_EQ(executor.get_swept_index(), 0);
   EXPECT_EQ(executor.get_compute_task_count(), 0);
   executor.run_tasks(0);
-  EXPECT_THAT(executor.take_finished_names(), ElementsAre("batch 1", "during", "batch 2"));
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("during", "batch 1", "batch 2"));
   EXPECT_EQ(executor.get_swept_index(), 2);
 }
 
 TEST(ShardExecutorTest, AnOvertakingReadRunsBetweenTwoCommitsOfABatch) {
   ManualExecutor executor;
   std::vector<float> counts;
-  executor.queue_commits(1, [&](int commit) {
-    EXPECT_EQ(counts.size(), commit * kKeys.size());
-    EXPECT_EQ(executor.get_swept_index(), 0);
-    executor.read_counts(counts);
-  });
+  executor.queue_commits(
+      1,
+      [&](int commit) {
+        EXPECT_EQ(counts.size(), commit * kKeys.size());
+        EXPECT_EQ(executor.get_swept_index(), 0);
+        executor.read_counts(counts);
+      },
+      /*is_locked=*/true);
   executor.run_tasks(0);
   EXPECT_THAT(counts, ElementsAre(1, 1, 1, 2, 2, 2, 3, 3, 3));
   EXPECT_EQ(executor.get_swept_index(), 1);
+}
+
+TEST(ShardExecutorTest, AnOvertakingReadRunsBesideABatchThatIsBetweenTwoCommits) {
+  ManualExecutor executor;
+  std::vector<float> counts;
+  executor.queue_commits(1, [&](int commit) {
+    executor.read_counts(counts);
+    EXPECT_EQ(counts.size(), (commit + 1) * kKeys.size());
+  });
+  executor.run_tasks(0);
+  EXPECT_THAT(counts, ElementsAre(0, 0, 0, 1, 1, 1, 2, 2, 2));
 }
 
 TEST(ShardExecutorTest, NoReadInterruptsABatchWhileTablesAreDetached) {
@@ -229,10 +250,14 @@ TEST(ShardExecutorTest, NoReadInterruptsABatchWhileTablesAreDetached) {
 
 TEST(ShardExecutorTest, AnOvertakingReadReschedulesTheRunThatItHasDisplaced) {
   ManualExecutor executor;
+  executor.queue_update(kDenseTable, 1);
+  executor.queue_step();
+  executor.run_tasks(0);
+  const size_t step_task_count = executor.get_compute_task_count();
   executor.queue_batch(1);
   executor.run_overtaking_read("read", [&] { executor.run_tasks(0); });
   EXPECT_THAT(executor.take_finished_names(), ElementsAre("read"));
-  EXPECT_EQ(executor.get_compute_task_count(), 1);
+  EXPECT_EQ(executor.get_compute_task_count(), step_task_count + 1);
 }
 
 TEST(ShardExecutorTest, AWindowWithoutGradientsDelaysNothing) {
@@ -284,6 +309,104 @@ TEST(ShardExecutorTest, ResultsDoNotDependOnWhenStepsRun) {
     EXPECT_EQ(run_operations(seed, /*finishes_each=*/false),
               run_operations(seed, /*finishes_each=*/true))
         << seed;
+  }
+}
+
+// Commit i adds 1 to the first i * kAddedKeyCount keys of a table with wide rows, assigns i to a
+// key of another, and adds 1 to a windowed row. A window closes after every eighth commit.
+class ConcurrentReadTest : public testing::Test {
+ protected:
+  static constexpr int kCommitCount = 200;
+  static constexpr size_t kAddedKeyCount = 10;
+  static constexpr size_t kWideDimension = 8;
+  static constexpr uint32_t kWideTable = 0;
+
+  static pb::JobSpec make_small_spec() {
+    pb::JobSpec spec;
+    spec.set_shard_count(1);
+    for (const char* table : {"wide:float32:8:add", "dense:float32:8:adam", "counts:float32:1:add"})
+      *spec.add_tables() = *protocol::parse_table_spec(table);
+    return spec;
+  }
+
+  // The slice has the first key_count keys, and value in each column of an update.
+  static base::Buffer encode_block(uint32_t table, Operation operation, size_t key_count,
+                                   float value = 0) {
+    std::vector<uint64_t> keys(key_count);
+    std::iota(keys.begin(), keys.end(), 0);
+    const size_t dimension = table == kCountTable ? 1 : kWideDimension;
+    const std::vector values(protocol::is_read(operation) ? 0 : key_count * dimension, value);
+    return protocol::encode_slice(0, table, operation, keys, std::as_bytes(std::span(values)));
+  }
+
+  static protocol::Slice merge_blocks(const std::vector<base::Buffer>& blocks) {
+    return protocol::decode_slices(protocol::merge_slices(0, blocks))->front();
+  }
+
+  void queue_commit(int number) {
+    std::vector blocks = {encode_block(kWideTable, Operation::kUpdate, number * kAddedKeyCount, 1),
+                          encode_block(kDenseTable, Operation::kUpdate, 1, 1)};
+    blocks.insert(blocks.begin() + number % 3,
+                  number % 2 == 0 ? encode_block(kCountTable, Operation::kAssign, 1, number)
+                                  : encode_block(kCountTable, Operation::kUpdate, 1, 1));
+    const auto task = std::make_shared<CallbackTask>();
+    task->on_sweep = [number, slice = merge_blocks(blocks)](table::Sweep& sweep) {
+      sweep.add_update(slice, 0);
+      if (number % 8 == 0) sweep.close_window(number / 8 - 1, number / 8);
+    };
+    executor_->queue_task(task, 0);
+  }
+
+  // Returns the number of commits that the read has seen.
+  int read_and_check_rows() {
+    constexpr size_t kKeyCount = kCommitCount * kAddedKeyCount;
+    const protocol::Slice slice =
+        merge_blocks({encode_block(kCountTable, Operation::kRead, 1),
+                      encode_block(kWideTable, Operation::kRead, kKeyCount)});
+    std::vector<float> reply(1 + kKeyCount * kWideDimension);
+    const auto is_finished = std::make_shared<std::atomic<bool>>(false);
+    const auto task = std::make_shared<CallbackTask>();
+    task->on_sweep = [&](table::Sweep& sweep) {
+      sweep.add_read(slice, reinterpret_cast<std::byte*>(reply.data()));
+    };
+    task->on_finish = [is_finished] {
+      *is_finished = true;
+      is_finished->notify_one();
+    };
+    executor_->run_overtaking_read(task, 0);
+    is_finished->wait(false);
+    const auto commit_count = static_cast<int>(reply[0]);
+    std::vector<float> expected = {reply[0]};
+    for (const uint64_t key : protocol::decode_keys(slice.blocks[1])) {
+      expected.insert(expected.end(), kWideDimension,
+                      std::max(commit_count - static_cast<int>(key / kAddedKeyCount), 0));
+    }
+    EXPECT_TRUE(reply == expected) << "after " << commit_count << " commits";
+    return commit_count;
+  }
+
+  const table::TableSchema schema_{make_small_spec()};
+  base::BackgroundThreads compute_threads_{2};
+  const std::shared_ptr<ShardExecutor> executor_ = std::make_shared<ShardExecutor>(
+      std::make_shared<table::ShardRows>(schema_, std::make_shared<table::MemoryPool>(4096), 7),
+      [this](base::Task task) { compute_threads_.submit(std::move(task)); });
+};
+
+TEST_F(ConcurrentReadTest, SeesOnlyWholeCommits) {
+  std::atomic<int> seen_count = 0;
+  std::vector<std::jthread> readers(2);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      for (int count = 0; count < kCommitCount && !HasFailure(); seen_count = count) {
+        const int previous_count = std::exchange(count, read_and_check_rows());
+        EXPECT_GE(count, previous_count);
+      }
+    });
+  }
+  for (int number = 1; number <= kCommitCount; ++number) {
+    queue_commit(number);
+    executor_->schedule_queued_tasks();
+    while (seen_count < number - 4 && !HasFailure()) std::this_thread::yield();
   }
 }
 

@@ -153,7 +153,7 @@ void verify_insertion(std::span<const uint64_t> hashes, size_t batch_size, size_
   for (size_t offset = 0; offset < hashes.size(); offset += batch_size) {
     std::vector<uint64_t> batch(&hashes[offset], &hashes[offset] + batch_size);
     std::ranges::sort(batch);
-    table.modify_rows(batch, [](const RowBatch& added) {
+    table.modify_rows({batch}, [](const RowBatch& added) {
       for (const size_t index : added.new_indexes) {
         *reinterpret_cast<uint32_t*>(added.rows[index]) = base::mix64(added.hashes[index]);
       }
@@ -211,7 +211,7 @@ TEST(RowTableMemoryTest, TakesUnder24BytesPerKeyAtEverySizeAndStride) {
     for (uint64_t key_count = 0; key_count < 1'000'000;) {
       for (uint64_t& hash : hashes) hash = protocol::hash_key(stride * key_count++);
       std::ranges::sort(hashes);
-      table.modify_rows(hashes, [](const RowBatch&) {});
+      table.modify_rows({hashes}, [](const RowBatch&) {});
       ASSERT_EQ(table.get_row_count(), key_count);
       ASSERT_LT(table.get_memory_bytes(), (key_count < 200'000 ? 48 : 24) * key_count)
           << "stride " << stride;
