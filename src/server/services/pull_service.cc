@@ -10,6 +10,10 @@
 namespace spotps::server {
 namespace {
 
+// A pull of a job with windows waits for the slowest of its threads, which compete with the
+// updates for the cores. So a further thread takes this many times the usual bytes.
+constexpr uint64_t kUrgentThreadCostFactor = 8;
+
 struct ReadBound {
   protocol::Clock required_min_clock = 0;
   protocol::LogIndex required_index = 0;
@@ -236,6 +240,7 @@ class PullService::PullGroup {
       pull->finish_part();
     }
     group->partition_reads();
+    if (view->schema->has_windowed_table()) byte_count /= kUrgentThreadCostFactor;
     const size_t thread_count =
         view->compute_pool.count_threads(byte_count, group->shard_reads_.size());
     for (size_t count = 1; count < thread_count; ++count) {
