@@ -11,4 +11,4 @@ A model of 200,000 rows with one date reported a log-loss of 0.230, and had 0.26
 The network used the date's one embedding as a bias and as a multiplier in the cross layers. An unknown key read as zeros, which training had never seen in that field.
 
 An absent key now has its field's [default embedding](../additive-parameters.md#default-embeddings), and that model has 0.2304 on both days. Models of 0.5.0 keep their predictions, and get default embeddings in their next warm start.
-An empty cell still gives zeros, also in a column that was never empty in training.
+An empty cell has [a fix of its own](empty-cell-halves-dcn-gain.md).

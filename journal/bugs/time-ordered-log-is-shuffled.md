@@ -12,4 +12,4 @@ Before [groups were shuffled](partitioned-input-is-not-shuffled.md), it kept the
 Only a categorical time column with groups of its own could show that another column follows the time. A timestamp has no groups, and is usually ignored or real.
 
 Before it shuffles without `--validation`, the planner now samples each time column in any role, and keeps the order if one rises throughout the input. That is one more small read.
-`version` and `release` also count as names of a time column. A log without any time column, whose `host` changes over time, is still shuffled, since it cannot be told from one with a file for each host.
+`version` and `release` also count as names of a time column. A log without any time column, whose `host` changes over time, has [a fix of its own](rotating-host-shuffles-time-order.md).

@@ -59,6 +59,8 @@ class DcnNetwork(torch.nn.Module):
         self.field_count: int = sum(settings["field_group_sizes"])
         self.model = model
         self._default_embeddings = default_embeddings.reshape(self.field_count, -1)
+        self._is_filled_field = np.isin(np.arange(self.field_count),
+                                        settings.get("filled_field_indexes", []))
         logit_offsets = [settings["logit_offset"], *settings.get("further_logit_offsets", [])]
         self.layers = DcnLayers([make_linear(*layer) for layer in layers],
                                 settings["cross_layer_count"],
@@ -81,7 +83,9 @@ class DcnNetwork(torch.nn.Module):
         sum_indexes = torch.from_numpy(rows * self.field_count + fields).to(parameter.device)
         dimension = table.dimension
         sums = terms.new_zeros(len(examples) * self.field_count, dimension)
-        return sums.index_add(0, sum_indexes, terms).view(-1, self.field_count * dimension)
+        sums = sums.index_add(0, sum_indexes, terms).view(-1, self.field_count, dimension)
+        empty_inputs = torch.from_numpy(self._default_embeddings * self._is_filled_field[:, None])
+        return torch.where((sums != 0).any(2, keepdim=True), sums, empty_inputs.to(sums)).flatten(1)
 
 
 def load_network(model: Model | str | os.PathLike[str]) -> DcnNetwork:

@@ -72,6 +72,8 @@ void AdditiveSteps::set_default_embedding_steps(const Run& run, std::span<const 
   std::fill_n(sums, shape_.input_width, 0.0F);
   std::vector<uint32_t> key_counts(shape_.input_width / dimension);
   for (size_t index = 0; index < run.keys.size(); ++index) {
+    const std::optional<uint64_t>& last_key = shape_.last_group_keys[run.key_fields[index]];
+    if (last_key && *last_key != run.keys[index]) continue;
     ++key_counts[run.key_fields[index]];
     float* const field_sums = sums + run.key_fields[index] * dimension;
     for (size_t column = 0; column < dimension; ++column) {

@@ -21,7 +21,8 @@ class AdditiveSteps {
   void set_intercept_steps(const Run& run, std::span<const float> logits, std::span<float> steps);
 
   // A default embedding is the moving mean of its field's distinct keys. In a field of few values
-  // it is thus like the latest ones, and in a field of many like a rare one.
+  // it is thus like the latest ones, and in a field of many like a rare one. In a field with
+  // one of Shape::last_group_keys, it follows only that key.
   void set_default_embedding_steps(const Run& run, std::span<const float> embeddings,
                                    std::span<const float> parameters, std::span<float> steps) const;
 

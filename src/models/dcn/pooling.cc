@@ -45,16 +45,23 @@ SPOTPS_VECTORIZED [[gnu::flatten]] void visit_features(const Shape& shape, Featu
   visit_rows(shape.embedding_dimension);
 }
 
+void replace_zeros(const Shape& shape, std::span<const float> parameters, uint32_t field,
+                   float* embedding) {
+  const size_t dimension = shape.embedding_dimension;
+  if (embedding[0] != 0 ||
+      !std::all_of(embedding, embedding + dimension, [](float value) { return value == 0; })) {
+    return;
+  }
+  std::copy_n(&parameters[shape.default_embedding_offset + field * dimension], dimension,
+              embedding);
+}
+
 }  // namespace
 
 void replace_absent_embeddings(const Shape& shape, std::span<const float> parameters,
                                std::span<const uint32_t> fields, std::span<float> embeddings) {
-  const size_t dimension = shape.embedding_dimension;
   for (size_t index = 0; index < fields.size(); ++index) {
-    const std::span<float> row = embeddings.subspan(index * dimension, dimension);
-    if (!std::ranges::all_of(row, [](float value) { return value == 0; })) continue;
-    std::copy_n(&parameters[shape.default_embedding_offset + fields[index] * dimension], dimension,
-                row.begin());
+    replace_zeros(shape, parameters, fields[index], &embeddings[index * shape.embedding_dimension]);
   }
 }
 
@@ -67,6 +74,16 @@ void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* e
           size_t dimension) {
         add_scaled_row(&inputs[input_offset], embedding, value, dimension, &inputs[input_offset]);
       });
+}
+
+void fill_empty_fields(const Shape& shape, std::span<const float> parameters, size_t row_count,
+                       std::span<float> inputs) {
+  for (size_t row = 0; row < row_count; ++row) {
+    for (const uint32_t field : shape.filled_fields) {
+      replace_zeros(shape, parameters, field,
+                    &inputs[row * shape.input_width + field * shape.embedding_dimension]);
+    }
+  }
 }
 
 void center_input_gradients(const Shape& shape, std::span<const float> row_weights, float fraction,

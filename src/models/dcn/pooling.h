@@ -36,6 +36,11 @@ void replace_absent_embeddings(const Shape& shape, std::span<const float> parame
 void pool_embeddings(const Shape& shape, const FeatureRows& rows, const float* embeddings,
                      std::span<float> inputs);
 
+// Gives each of shape.filled_fields its default embedding in those of the first row_count rows of
+// inputs in which it is zeros.
+void fill_empty_fields(const Shape& shape, std::span<const float> parameters, size_t row_count,
+                       std::span<float> inputs);
+
 // Subtracts from each row of input_gradients its weight's share of the rows' sum, times fraction.
 void center_input_gradients(const Shape& shape, std::span<const float> row_weights, float fraction,
                             std::span<float> input_gradients);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "models/dcn/feature_mapper.h"
+#include "models/dcn/label_balance.h"
 #include "models/training/normalization.h"
 #include "models/training/row_splitter.h"
 #include "models/unit_reader.h"
@@ -53,7 +54,7 @@ void normalize_weights(const pb::TrainingSettings& training, Run& run) {
   for (size_t row = 0; row < run.get_row_count(); ++row) {
     float& weight = run.weights[row];
     weight = std::min(limit_row_weight(training.weight_limits(), run.labels[row], weight) /
-                          training.weight_scale(),
+                          get_weight_scale(training, run.labels[row]),
                       kMaxRowWeight);
     run.weight_sum += weight;
   }

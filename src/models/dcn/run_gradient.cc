@@ -19,14 +19,16 @@ class BatchGradient {
       : shape_(shape), row_multiple_(weights.get_row_multiple()), network_(shape, weights) {}
 
   // Adds to the gradients, sets the rows' elements of run_logits, and returns the loss sum.
-  double add_gradient(const Run& run, size_t first_row, size_t row_count, const float* embeddings,
-                      EmbeddingGradients embedding_gradients, std::span<float> parameter_gradients,
-                      std::span<float> run_logits, float centering_fraction) {
+  double add_gradient(const Run& run, size_t first_row, size_t row_count,
+                      RunValues<const float> model, EmbeddingGradients embedding_gradients,
+                      std::span<float> parameter_gradients, std::span<float> run_logits,
+                      float centering_fraction) {
     const FeatureRows rows = run.get_rows(first_row, row_count);
     const size_t padded_row_count = base::round_up(row_count, row_multiple_);
     inputs_.reset(padded_row_count * shape_.input_width);
     const std::span inputs(inputs_.data(), inputs_.size());
-    pool_embeddings(shape_, rows, embeddings, inputs);
+    pool_embeddings(shape_, rows, model.embeddings.data(), inputs);
+    fill_empty_fields(shape_, model.parameters, row_count, inputs);
     const std::span<const float> logits = network_.compute_logits(inputs);
     const size_t label_count = shape_.get_label_count();
     const std::span<const float> labels = run.get_all_labels();
@@ -108,7 +110,7 @@ class ParallelRunGradient final : public RunGradient {
       task.loss_sum = 0;
       for (size_t row; (row = next_row.fetch_add(batch_size)) < run.get_row_count();) {
         task.loss_sum += task.batch.add_gradient(
-            run, row, std::min(batch_size, run.get_row_count() - row), model.embeddings.data(),
+            run, row, std::min(batch_size, run.get_row_count() - row), model,
             {run.repeated_key_count, sums.embeddings.data(), gradients.embeddings.data()},
             sums.parameters, logits_, options.centering_fraction);
         if (sample != nullptr && row < sample->row_count) task.batch.copy_sample_rows(row, *sample);

@@ -42,6 +42,7 @@ class DcnScorer final : public Scorer {
                       {batch.row_offsets.subspan(row, row_count + 1), workspace->key_indexes.data(),
                        mapped_batch.fields.data(), mapped_batch.values.data()},
                       workspace->embeddings.data(), workspace->inputs);
+      fill_empty_fields(shape_, parameters_, row_count, workspace->inputs);
       for (const float logit : workspace->network.compute_logits(workspace->inputs)) {
         predictions.push_back(1 / (1 + std::exp(-logit)));
       }

@@ -24,7 +24,13 @@ Shape::Shape(const pb::DcnSettings& settings)
     : embedding_dimension(settings.embedding_dimension()),
       input_width(count_fields(settings) * embedding_dimension),
       cross_layer_count(settings.cross_layer_count()),
-      logit_offsets({settings.logit_offset()}) {
+      logit_offsets({settings.logit_offset()}),
+      filled_fields(settings.filled_field_indexes().begin(), settings.filled_field_indexes().end()),
+      last_group_keys(count_fields(settings)) {
+  for (const pb::DcnSettings::FieldKey& entry : settings.last_group_keys()) {
+    if (entry.field_index() < last_group_keys.size())
+      last_group_keys[entry.field_index()] = entry.key();
+  }
   logit_offsets.insert(logit_offsets.end(), settings.further_logit_offsets().begin(),
                        settings.further_logit_offsets().end());
   const auto allocate_values = [this](size_t count) {
@@ -67,6 +73,9 @@ Status validate_shape(const pb::DcnSettings& settings) {
   const uint64_t field_count = count_fields(settings);
   RETURN_IF_ERROR(check_range(fmt::format("--embedding-dimension times the {} fields", field_count),
                               field_count * settings.embedding_dimension(), 1, kMaxLayerWidth));
+  for (const uint32_t field : settings.filled_field_indexes()) {
+    RETURN_IF_ERROR(check_range("an element of filled_field_indexes", field, 0, field_count - 1));
+  }
   const size_t weight_count = Shape(settings).intercept_offset;
   if (weight_count <= kMaxDenseWeightCount) return {};
   return make_error(ErrorCode::kInvalidArgument,

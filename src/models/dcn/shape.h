@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/errors.h"
@@ -41,6 +42,8 @@ struct Shape {
   size_t input_width;
   size_t cross_layer_count;
   std::vector<float> logit_offsets;
+  std::vector<uint32_t> filled_fields;  // Each has its default embedding where it is empty.
+  std::vector<std::optional<uint64_t>> last_group_keys;  // For each field; see DcnSettings.
   std::vector<Layer> layers;
   // The additive parameters follow the layers. See additive_steps.h.
   size_t intercept_offset = 0;

@@ -9,6 +9,7 @@
 #include "client/runtime/encoded_access.h"
 #include "models/dcn/additive_steps.h"
 #include "models/dcn/dense_layout.h"
+#include "models/dcn/label_balance.h"
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/precision.h"
 #include "models/dcn/preconditioner.h"
@@ -58,7 +59,7 @@ class Trainer final : public UnitTrainer {
         unit_count_(static_cast<uint64_t>(spec.clock_count()) * spec.partition_count()),
         seed_(spec.seed()),
         has_admission_(spec.tables(kModelTable).admission_count() > 1),
-        shape_(workload.model().dcn()),
+        shape_(make_trained_settings(workload)),
         layout_(workload.model().dcn()),
         gradient_(precision.make_run_gradient(shape_)),
         preconditioner_(shape_),
@@ -111,12 +112,7 @@ class Trainer final : public UnitTrainer {
     RETURN_IF_ERROR(explain_refused_update(unit.update_pulled(
         pulls[kModelTable],
         has_admission_ ? append_counts(run, embedding_gradients) : embedding_gradients)));
-    report_logits(unit, gradient_->get_logits(), run.get_all_labels(), run.weights,
-                  shape_.get_label_count());
-    UnitMetrics metrics = run.metrics;
-    if (run.weight_sum > 0)
-      metrics.loss_sum = loss_sum / run.weight_sum * static_cast<double>(metrics.example_count);
-    return metrics;
+    return report_run(training_, run, gradient_->get_logits(), loss_sum, unit);
   }
 
  private:

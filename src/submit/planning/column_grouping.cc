@@ -8,42 +8,15 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/hash.h"
 #include "data/features/columns.h"
-#include "models/dcn/feature_mapper.h"
-#include "models/dcn/shape.h"
 #include "models/input_sample.h"
 #include "submit/job_errors.h"
+#include "submit/planning/group_drift.h"
 
 namespace spotps::submit {
 namespace {
 
-constexpr size_t kProbeCount = 128;
-constexpr size_t kRowsPerProbe = 128;
-constexpr size_t kMaxCellCount = 1 << 23;  // Bounds the memory with thousands of fields.
-
-// For each sampled row, a hash of its keys in one field.
-using FieldValues = std::vector<uint32_t>;
-
-Result<std::vector<FieldValues>> sample_fields(const pb::Manifest& manifest,
-                                               const pb::DcnSettings& network) {
-  const models::dcn::FeatureMapper mapper(network);
-  std::vector<FieldValues> fields(models::dcn::count_fields(network));
-  const auto add_batch = [&](const data::ExampleBatch& batch) {
-    for (size_t row = 0; row < batch.get_row_count(); ++row) {
-      for (FieldValues& values : fields) values.push_back(0);
-      for (size_t offset = batch.row_offsets[row]; offset < batch.row_offsets[row + 1]; ++offset) {
-        const uint32_t field = mapper.find_field(batch, offset);
-        if (field < fields.size()) fields[field].back() += base::mix64(batch.keys[offset]);
-      }
-    }
-  };
-  RETURN_IF_ERROR(models::read_probes(
-      manifest, kProbeCount,
-      std::clamp<size_t>(kMaxCellCount / kProbeCount / fields.size(), 2, kRowsPerProbe), add_batch,
-      {.includes_fields = true}));
-  return fields;
-}
+constexpr size_t kProbeCount = FieldSample::kProbeCount;
 
 absl::flat_hash_map<uint32_t, double> count_values(const FieldValues& values) {
   absl::flat_hash_map<uint32_t, double> counts;
@@ -165,12 +138,13 @@ bool is_sorted_by_timestamp(const pb::Manifest& manifest) {
 
 }  // namespace
 
-Result<bool> is_grouped_by_column(const pb::Manifest& manifest,
-                                  const std::optional<pb::Manifest>& validation,
-                                  const pb::DcnSettings& network) {
+Result<std::vector<uint32_t>> list_grouped_fields(const pb::Manifest& manifest,
+                                                  const FieldSample& sample,
+                                                  const std::optional<pb::Manifest>& validation,
+                                                  const pb::DcnSettings& network) {
   const bool has_names = manifest.schema().format() == pb::FORMAT_CSV;
-  if (!has_names && !validation) return false;
-  ASSIGN_OR_RETURN(const std::vector<FieldValues> fields, sample_fields(manifest, network));
+  if (!has_names && !validation) return std::vector<uint32_t>();
+  const std::vector<FieldValues>& fields = sample.fields;
   const size_t probe_length = std::max<size_t>(fields.front().size() / kProbeCount, 2);
   std::vector<uint32_t> time_fields;
   std::vector<uint32_t> grouped_fields;
@@ -194,13 +168,18 @@ Result<bool> is_grouped_by_column(const pb::Manifest& manifest,
              return follows_time(fields[field], fields[time_field]);
            });
   });
-  if (grouped_fields.empty()) return false;
-  if (!validation) return !is_sorted_by_timestamp(manifest);
-  const Result<std::vector<FieldValues>> validation_fields = sample_fields(*validation, network);
-  RETURN_IF_ERROR(name_option("--validation", validation_fields.status()));
-  return std::ranges::any_of(grouped_fields, [&](uint32_t field) {
-    return validates_several_groups(fields[field], (*validation_fields)[field]);
+  if (grouped_fields.empty()) return grouped_fields;
+  if (!validation) {
+    if (is_sorted_by_timestamp(manifest)) return std::vector<uint32_t>();
+    ASSIGN_OR_RETURN(const bool is_log, drifts_through_groups(manifest, network, grouped_fields));
+    return is_log ? std::vector<uint32_t>() : grouped_fields;
+  }
+  const Result<FieldSample> validation_sample = sample_fields(*validation, network);
+  RETURN_IF_ERROR(name_option("--validation", validation_sample.status()));
+  std::erase_if(grouped_fields, [&](uint32_t field) {
+    return !validates_several_groups(fields[field], validation_sample->fields[field]);
   });
+  return grouped_fields;
 }
 
 }  // namespace spotps::submit

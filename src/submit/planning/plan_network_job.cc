@@ -3,6 +3,7 @@
 #include <cmath>
 #include <future>
 
+#include "models/dcn/label_balance.h"
 #include "models/dcn/onednn_library.h"
 #include "models/dcn/planner.h"
 #include "models/dcn/shape.h"
@@ -171,6 +172,8 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
       pb::DcnSettings network,
       models::dcn::plan_network(options.shape, workload.manifest(),
                                 options.initial_model ? &initial_settings.dcn() : nullptr));
+  std::future<Result<FieldSample>> pending_field_sample =
+      std::async(std::launch::async, sample_fields, std::cref(workload.manifest()), network);
   // The scales read a sample of their own, and need the linear plan only for its reset keys.
   const auto add_value_scales = [&] {
     return models::dcn::add_value_scales(
@@ -185,8 +188,15 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
                    plan_linear_job(options, scratch_directory, workload, linear_spec, summary));
   if (options.initial_model) *spec.mutable_init_reset_keys() = linear_spec.init_reset_keys();
   RETURN_IF_ERROR(value_scales.get());
+  ASSIGN_OR_RETURN(const FieldSample field_sample, pending_field_sample.get());
+  set_filled_fields(field_sample, workload.manifest().estimated_row_count(), network);
   *workload.mutable_training() = linear_job.training();
   *workload.mutable_model()->mutable_value_ranges() = linear_job.model().value_ranges();
+  if (network.further_logit_offsets().empty() && workload.training().max_copy_weight() == 0 &&
+      !summary.has_fractional_labels) {
+    models::dcn::plan_label_balance(summary.label_row_counts, summary.label_weight_sums,
+                                    *workload.mutable_training());
+  }
   if (!network.further_logit_offsets().empty()) {
     ASSIGN_OR_RETURN(const LabelSample sample,
                      sample_labels(workload, 1 + network.further_logit_offsets_size()));
@@ -206,9 +216,20 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
     *spec.add_tables() = std::move(table);
   }
   bool is_shuffled = linear_job.layout().shuffle_block_size() > 0;
+  network.clear_last_group_keys();
   if (!is_shuffled && !options.order) {
-    ASSIGN_OR_RETURN(is_shuffled,
-                     is_grouped_by_column(workload.manifest(), summary.validation, network));
+    ASSIGN_OR_RETURN(
+        const std::vector<uint32_t> grouped_fields,
+        list_grouped_fields(workload.manifest(), field_sample, summary.validation, network));
+    is_shuffled = !grouped_fields.empty();
+    // Without validation rows the groups may still be periods. A new value is then in every row
+    // that the model serves, while a new country is in few.
+    for (const uint32_t field : grouped_fields) {
+      if (summary.validation || field_sample.filled_rows[field].row_count == 0) continue;
+      pb::DcnSettings::FieldKey& entry = *network.add_last_group_keys();
+      entry.set_field_index(field);
+      entry.set_key(field_sample.filled_rows[field].last_key);
+    }
   }
   *workload.mutable_model()->mutable_dcn() = std::move(network);
   if (workload.training().max_copy_weight() > 0)

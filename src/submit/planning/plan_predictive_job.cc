@@ -195,6 +195,12 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
     *summary = {measure_weight_variance_ratio(sample, weight_limits),
                 measure_minority_fraction(sample), sample.input_row_count,
                 sample_options.validation};
+    for (size_t row = 0; row < sample.input_row_count; ++row) {
+      const size_t label = sample.examples.labels[row] > 0.5;
+      summary->has_fractional_labels |= sample.examples.labels[row] != static_cast<float>(label);
+      summary->label_row_counts[label] += sample.examples.get_weight(row) > 0;
+      summary->label_weight_sums[label] += sample.examples.get_weight(row);
+    }
   }
   std::vector<float> weights = limit_weight_shares(sample);
   if (options.optimizer == "sgd") {

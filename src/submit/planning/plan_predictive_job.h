@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "models/workload.pb.h"
@@ -13,6 +14,10 @@ struct SampleSummary {
   double minority_fraction = 0;            // The result of measure_minority_fraction.
   size_t row_count = 0;                    // Of the input's sample, after any rows are split.
   std::optional<pb::Manifest> validation;  // Unless it has training rows.
+  // By binary label, over the rows with a weight.
+  std::array<double, 2> label_row_counts = {};
+  std::array<double, 2> label_weight_sums = {};
+  bool has_fractional_labels = false;
 };
 
 // Samples the input, searches the hyperparameters, and plans the table and the units of lr, fm or

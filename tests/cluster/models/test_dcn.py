@@ -66,9 +66,10 @@ def test_pytorch_module_has_the_same_predictions(tmp_path, cross_layer_count):
     arguments = clicks.arguments
     arguments[arguments.index("--cross-layers") + 1] = cross_layer_count
     job = FinishedJob(tmp_path / "out", *arguments)
-    # With unknown keys, long lists, and prices beyond the trained ones.
+    # With unknown keys, empty cells, long lists, and prices beyond the trained ones.
     path = write_csv(tmp_path / "new.csv", clicks.held_out | {
-        "user": clicks.held_out["user"] + 2, "price": clicks.held_out["price"] * 10,
+        "user": [user + 2 if user % 5 else "" for user in clicks.held_out["user"]],
+        "price": clicks.held_out["price"] * 10,
         "tags": ["|".join([tags] * 3) for tags in clicks.held_out["tags"]]})
     network = pickle.loads(pickle.dumps(spotps_torch.load_network(job.model_directory)))
     predictions = [network(examples).detach().numpy() for examples

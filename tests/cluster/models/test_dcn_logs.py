@@ -120,6 +120,65 @@ def test_groups_keep_their_order_if_a_timestamp_rises(tmp_path, option, times, e
     assert job.read_report()["input_order"] == expected_order
 
 
+LOG_INDEXES = np.arange(60_000)
+
+
+@pytest.mark.parametrize("groups, shifts, expected_order", [
+    (LOG_INDEXES // 24_000 > 0, 0.7 * (LOG_INDEXES >= 45_000), "time"),
+    (LOG_INDEXES // 20_000, LOG_INDEXES / 40_000, "time"),
+    (LOG_INDEXES // 20_000, LOG_INDEXES % 20_000 / 20_000, "shuffle"),
+    (LOG_INDEXES // 10_000, LOG_INDEXES // 10_000 / 4, "shuffle")],
+    ids=["late step", "trend", "trend in each group", "ordered effects"])
+def test_groups_keep_their_order_if_the_labels_drift_through_them(tmp_path, groups, shifts,
+                                                                  expected_order):
+    rows = draw_clicks(60_000, 1, (5, 8), bias=shifts - 2) | {"source": groups}
+    assert train_network(tmp_path, "out", rows).read_report()["input_order"] == expected_order
+
+
+def test_new_value_of_shuffled_groups_is_predicted_as_the_last_group(tmp_path):
+    hosts = LOG_INDEXES // 10_000
+    job = train_network(tmp_path, "out",
+                        draw_clicks(60_000, 1, (5, 8), bias=hosts / 4 - 2) | {"host": hosts})
+    assert job.read_report()["input_order"] == "shuffle"
+    later_rows = draw_clicks(30_000, 2, (5, 8), bias=5 / 4 - 2) | {"host": [6] * 30_000}
+    assert predict_rows(job, later_rows).mean() == pytest.approx(later_rows["label"].mean(),
+                                                                 rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/shuffled-groups-miss-their-drift.md")
+def test_shuffled_groups_follow_a_late_drift_within_each(tmp_path):
+    shifts = 0.7 * (LOG_INDEXES % 20_000 >= 17_000)
+    job = train_network(tmp_path, "out", draw_clicks(60_000, 1, (5, 8), bias=shifts - 2) | {
+        "country": LOG_INDEXES // 20_000})
+    later_rows = draw_clicks(60_000, 2, (5, 8), bias=0.7 - 2) | {"country": LOG_INDEXES % 3}
+    assert predict_rows(job, later_rows).mean() == pytest.approx(later_rows["label"].mean(),
+                                                                 rel=0.1)
+
+
+@pytest.mark.parametrize("empty_count", [0, 50])
+def test_empty_cell_costs_nothing_in_a_column_that_was_nearly_always_filled(tmp_path, empty_count):
+    def draw_rows(seed, cells):
+        return draw_clicks(30_000, seed, CARDINALITIES) | {"app": cells}
+
+    job = train_network(tmp_path, "out", draw_rows(
+        1, np.random.default_rng(3).permutation([""] * empty_count
+                                                + ["v1"] * (30_000 - empty_count))))
+    assert (measure_loss(job, draw_rows(2, [""] * 30_000))
+            < 1.003 * measure_loss(job, draw_rows(2, ["v1"] * 30_000)))
+
+
+def test_rare_empty_cell_is_learnt_if_its_labels_differ(tmp_path):
+    def draw_rows(seed, is_empty):
+        return draw_clicks(len(is_empty), seed, (5, 8), bias=2 * is_empty - 2) | {
+            "app": np.where(is_empty, "", "v1")}
+
+    job = train_network(tmp_path, "out", draw_rows(1, LOG_INDEXES % 32 == 0))
+    empty_rows = draw_rows(2, np.ones(10_000, bool))
+    assert predict_rows(job, empty_rows).mean() == pytest.approx(empty_rows["label"].mean(),
+                                                                 rel=0.15)
+
+
 @pytest.mark.parametrize("model", ["dcn", "lr"])
 def test_column_whose_first_value_was_an_outlier_is_learnt(tmp_path, model):
     def draw_rows(seed):

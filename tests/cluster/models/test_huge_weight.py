@@ -107,6 +107,7 @@ def test_dcn_accepts_weights_of_a_label_and_one_outlier(tmp_path, weighted_rows)
     weights = np.where(rows["label"], 1, 1000 if weighted_rows == "non-clicks" else 1)
     weights[rows["label"].argmax()] = 10**6 if weighted_rows == "one click" else 1
     job = FinishedJob(tmp_path / "out", "--model=dcn", "--hidden-units=8", "--weight-column=w",
+                      "--max-regression=inf",  # So small a network may be worse than lr.
                       "--data", write_csv(tmp_path / "data.csv", rows | {"w": weights}))
     assert job.read_report()["example_count"] == 5000
 
@@ -126,6 +127,20 @@ def test_dcn_keeps_the_odds_if_the_rarer_label_has_nearly_all_of_the_weight(tmp_
     job = FinishedJob(tmp_path / "out", *write_heavy_positives(path, 1e4), "--max-regression=inf")
     # In three quarters of the rows, the unweighted odds of a negative are 9 to 1.
     assert 9e-4 / 6 < np.median(1 - job.predict_rows(path)) < 9e-4 * 6
+
+
+@pytest.mark.parametrize("positive_weight", [1e3, 1e6])
+def test_dcn_ranks_as_without_weights_if_they_depend_only_on_the_label(tmp_path, positive_weight):
+    def predict_negatives(name, weight):
+        path = tmp_path / f"{name}.csv"
+        job = FinishedJob(tmp_path / name, *write_heavy_positives(path, weight))
+        return job, 1 - job.predict_rows(path)
+
+    _, unweighted = predict_negatives("unweighted", 1)
+    job, weighted = predict_negatives("weighted", positive_weight)
+    expected = unweighted / (unweighted + positive_weight * (1 - unweighted))
+    assert np.mean(np.abs(np.log(weighted / expected))) < 0.15
+    assert job.read_report()["progressive_calibration"] == pytest.approx(1, abs=0.01)
 
 
 def test_dcn_finishes_if_mispredicted_rows_have_gradients_above_the_wire_limit(tmp_path):
