@@ -205,9 +205,11 @@ void add_init_model_clocks(const pb::ModelMetadata& metadata, bool is_requested,
       byte_count += models::get_part_file_size(table.spec(), part);
     }
   }
-  if (spec.init_model_location().empty() || byte_count > kMaxModelSize) {
+  if (spec.init_model_location().empty() || (byte_count > kMaxModelSize && !is_requested)) {
     spdlog::warn("the model will not be compared with --init-model, which {}",
-                 byte_count > kMaxModelSize ? "exceeds 1 GiB" : "is from release 0.1.0");
+                 spec.init_model_location().empty()
+                     ? "is from release 0.1.0"
+                     : "exceeds 1 GiB; with --max-regression, each worker copies it for that");
     return;
   }
   spec.set_validates_init_model(true);
@@ -217,10 +219,8 @@ void add_init_model_clocks(const pb::ModelMetadata& metadata, bool is_requested,
 
 protocol::Json describe_custom_quality(const pb::Workload& workload,
                                        const pb::UnitMetrics& totals) {
+  if (!has_loss(totals)) return protocol::Json::object();
   const pb::WeightedMetrics sums = protocol::get_weighted_metrics(totals);
-  if (sums.weight_sum() == 0 || sums.default_loss_example_count() == sums.example_count()) {
-    return protocol::Json::object();
-  }
   const double loss = sums.loss_sum() / sums.weight_sum();
   const double mean_label = sums.label_sum() / sums.weight_sum();
   protocol::Json fields = {
@@ -248,6 +248,11 @@ protocol::Json describe_custom_quality(const pb::Workload& workload,
     fields["auc"] = nullptr;
   }
   return fields;
+}
+
+bool has_loss(const pb::UnitMetrics& totals) {
+  const pb::WeightedMetrics sums = protocol::get_weighted_metrics(totals);
+  return sums.weight_sum() != 0 && sums.default_loss_example_count() != sums.example_count();
 }
 
 bool has_predictions(const pb::UnitMetrics& totals) {

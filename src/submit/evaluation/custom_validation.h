@@ -18,9 +18,9 @@ Status check_validation_rows(const pb::Manifest& manifest);
 // Appends the clocks for the rows of manifest, in units of the training units' size.
 Status add_validation_clocks(pb::Manifest manifest, pb::JobSpec& spec);
 
-// Doubles them, so that the workers score the same rows with the model of metadata too, if each can
-// afford a copy of it. A program from before set_predictions expects every validation unit to read
-// the final model, so that needs is_requested unless the model's job has called set_predictions.
+// Doubles them, so that the workers score the same rows with the model of metadata too. That needs
+// is_requested if the model is large, since each worker copies it, or if its job did not call
+// set_predictions: an older program expects every validation unit to read the final model.
 void add_init_model_clocks(const pb::ModelMetadata& metadata, bool is_requested, pb::JobSpec& spec);
 
 // Gives the validation rows the features of the model of metadata that the job drops. Only the
@@ -34,6 +34,9 @@ void store_prediction_use(const pb::JobStatus& status, pb::ModelMetadata& metada
 // Returns the fields of describe_quality and `loss`; none if the workers have reported no loss.
 // Unless every unit has reported predictions, a loss of binary labels is taken to be the log-loss.
 protocol::Json describe_custom_quality(const pb::Workload& workload, const pb::UnitMetrics& totals);
+
+// Returns whether some unit of totals has reported a loss for rows with a weight.
+bool has_loss(const pb::UnitMetrics& totals);
 
 // Returns whether every unit of totals has reported predictions.
 bool has_predictions(const pb::UnitMetrics& totals);

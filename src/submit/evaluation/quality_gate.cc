@@ -12,6 +12,7 @@
 #include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/label_names.h"
 #include "submit/evaluation/linear_baseline.h"
+#include "submit/evaluation/recorded_quality.h"
 #include "submit/evaluation/training_sample.h"
 #include "submit/evaluation/validation.h"
 #include "submit/evaluation/validation_copy.h"
@@ -120,7 +121,7 @@ class QualityGate {
               const pb::Workload& workload, const pb::JobStatus& status)
       : options_(options), job_(job), workload_(workload), status_(status), labels_(workload) {}
 
-  Evaluation evaluate_custom_model() const {
+  Result<Evaluation> evaluate_custom_model() const {
     const pb::UnitMetrics& totals = status_.validation_totals();
     Evaluation evaluation{
         add_name_prefix("validation_", describe_custom_quality(workload_, totals)),
@@ -144,6 +145,15 @@ class QualityGate {
     if (!comparisons.empty() && comparisons.front().regression) {
       judge_labels(list_custom_agreements(workload_, status_.init_model_totals()), comparisons,
                    "--validation", evaluation);
+    }
+    if (!evaluation.rejection_reason.empty()) return evaluation;
+    ASSIGN_OR_RETURN(const std::vector<std::string> reasons,
+                     describe_lost_signals(options_, job_.spec(), workload_, status_, comparisons));
+    for (size_t index = 0; index < reasons.size(); ++index) {
+      if (reasons[index].empty()) continue;
+      labels.keep_first_reason(index,
+                               reasons[index] + "; if they are right, pass --max-regression inf",
+                               evaluation.rejection_reason);
     }
     return evaluation;
   }
@@ -536,7 +546,7 @@ Result<Evaluation> evaluate_model(const SubmitterOptions& options, const pb::Job
   if (models::get_model(workload.model().kind()).is_predictive()) {
     ASSIGN_OR_RETURN(evaluation, gate.evaluate_predictive_model(prefetch));
   } else {
-    evaluation = gate.evaluate_custom_model();
+    ASSIGN_OR_RETURN(evaluation, gate.evaluate_custom_model());
   }
   if (!evaluation.validation.value("validation_is_weighted", true)) {
     spdlog::warn("the validation is unweighted: its rows have no weights in the column \"{}\"",

@@ -9,6 +9,7 @@
 #include "base/step_timer.h"
 #include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/quality_gate.h"
+#include "submit/evaluation/recorded_quality.h"
 #include "submit/evaluation/validation_manifest.h"
 #include "submit/export/commit_history.h"
 #include "submit/export/model_metadata.h"
@@ -104,6 +105,7 @@ class ResultWriter {
     RETURN_IF_ERROR(tables.status());
     pb::ModelMetadata metadata = make_model_metadata(job_, workload_, status.totals(), *tables);
     store_prediction_use(status, metadata);
+    store_validated_quality(workload_, status, metadata);
     store_unranked_labels(options_, job_.spec(), status, metadata);
     store_model_identity(options_.command_identity, job_.spec(), metadata);
     return metadata;

@@ -136,6 +136,40 @@ def test_labels_that_are_broken_in_the_validation_too_are_rejected(tmp_path, fau
     assert "the labels of --validation are unrelated" in report["rejection_reason"]
 
 
+def test_shuffled_night_is_rejected_if_its_units_report_only_a_loss(tmp_path):
+    def run_loss_night(name, nights, *arguments, **options):
+        return run_night(tmp_path / name, *nights, *arguments,
+                         process_unit=lambda unit: train_unit(unit, False), **options)
+
+    run_loss_night("first", [draw_night(20_000, 1), draw_night(40_000, 9)])
+    options = {"init_model": tmp_path / "first/out/model"}
+    nights = [draw_night(60_000, 2), draw_night(40_000, 3)]
+    for rows in nights:
+        np.random.default_rng(4).shuffle(rows["label"])
+    assert "has no gain" in run_loss_night("shuffled", nights, **options)["rejection_reason"]
+    for name, sound_nights, arguments in [
+            ("forced", nights, ["--max-regression=inf"]),
+            ("few rows", [draw_night(20_000, 2), draw_night(200, 3)], []),
+            ("lower rate", [draw_night(60_000, seed, bias=-4.5) for seed in (2, 3)], [])]:
+        assert run_loss_night(name, sound_nights, *arguments, **options)["gate_result"] == "pass"
+
+
+def test_shuffled_training_labels_are_rejected_with_few_validation_rows(tmp_path):
+    def add_weights(rows):
+        return rows | {"w": np.random.default_rng(5).lognormal(0, 1, len(rows["label"]))}
+
+    run_night(tmp_path / "first", add_weights(draw_night(20_000, 1)),
+              add_weights(draw_night(20_000, 9)), "--weight-column=w")
+    for result in ("pass", "fail"):
+        rows = add_weights(draw_night(20_000, 2))
+        if result == "fail":
+            np.random.default_rng(4).shuffle(rows["label"])
+        report = run_night(tmp_path / result, rows, add_weights(draw_night(1000, 3)),
+                           "--weight-column=w", init_model=tmp_path / "first/out/model")
+        assert report["gate_result"] == result
+    assert "the labels of --data are unrelated" in report["rejection_reason"]
+
+
 def test_init_model_that_cannot_be_scored_is_no_pass(tmp_path):
     def predict_nan(unit):
         if unit.reads_init_model:

@@ -5,6 +5,7 @@
 
 #include "models/model.h"
 #include "protocol/loss_trend.h"
+#include "submit/evaluation/custom_validation.h"
 #include "submit/evaluation/label_check.h"
 #include "submit/evaluation/validation.h"
 #include "submit/training/divergence.h"
@@ -337,6 +338,21 @@ TEST(DivergenceTest, JudgesTheRecentLossAgainstTheInitialOne) {
     status.set_smoothed_loss(protocol::get_recent_loss(trend));
     EXPECT_EQ(!find_stop_reason({}, {}, status).empty(), test_case.is_stopped);
     EXPECT_EQ(!find_final_divergence({}, {}, status).empty(), test_case.is_rejected);
+  }
+}
+
+TEST(InitModelClocksTest, ScoresLargeModelOnlyOnRequest) {
+  pb::ModelMetadata metadata;
+  (*metadata.mutable_job_settings())["reports-predictions"] = "true";
+  pb::ModelTable& table = *metadata.add_tables();
+  table.mutable_spec()->set_dimension(16);
+  table.add_parts()->set_row_count(1 << 26);
+  for (const bool is_requested : {false, true}) {
+    pb::JobSpec spec;
+    spec.set_init_model_location("model");
+    spec.set_validation_clock_count(1);
+    add_init_model_clocks(metadata, is_requested, spec);
+    EXPECT_EQ(spec.validates_init_model(), is_requested);
   }
 }
 
