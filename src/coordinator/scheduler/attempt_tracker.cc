@@ -96,14 +96,19 @@ void AttemptTracker::revoke_attempt(WorkerState& worker, protocol::AttemptId att
       leases_.get_runs().at(attempt.units.begin).attempt_ids.front() == attempt_id)
     fleet_.suspend_worker(worker);
   // Other workers got through to the servers while this one waited for them.
-  if (attempt.is_late && attempt.is_blocked() &&
-      context_.servers_verified_at > attempt.blocked_since &&
-      attempt.listed_at - attempt.blocked_since > rpc::kHeartbeatInterval &&
-      context_.now - attempt.blocked_since > rpc::kWorkerHeartbeatInterval &&
+  const bool was_overtaken = attempt.is_late && context_.servers_verified_at > attempt.granted_at;
+  if (was_overtaken) context_.timing.record_lost_race(worker, attempt, context_.now);
+  const bool was_isolated = attempt.is_blocked() &&
+                            context_.servers_verified_at > attempt.blocked_since &&
+                            attempt.listed_at - attempt.blocked_since > rpc::kHeartbeatInterval &&
+                            context_.now - attempt.blocked_since > rpc::kWorkerHeartbeatInterval;
+  if (was_overtaken && was_isolated) context_.isolation_seen_at = attempt.blocked_since;
+  if (was_overtaken && (was_isolated || context_.timing.has_slow_link(worker)) &&
       context_.now >= worker.suspended_until) {
     fleet_.suspend_worker(worker);
     assigner_.unassign_units(worker, protocol::kAllUnits, {.avoided_worker_ids = {worker.id}});
   }
+  worker.has_lost_pull |= attempt.phase == pb::ATTEMPT_PULLING;
   context_.effects.updates[worker.id].add_revoked_attempt_ids(attempt_id);
   abort_attempt(worker, attempt_id, interrupted_at);
 }

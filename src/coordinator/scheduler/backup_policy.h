@@ -21,8 +21,12 @@ class BackupBudget {
   void update_probe_interval(base::Duration server_wait, size_t computing_backup_count);
 
   // Returns whether a backup that needs_backup asks for may start. A missed deadline overdraws the
-  // budget. While the prediction is uncertain, one backup at a time probes whether any would help.
+  // budget. While the prediction is uncertain, one run at a time probes whether any would help.
   bool allows_backup(const Prediction& prediction, base::TimePoint now) const;
+
+  // Returns how many backups the next probe may have. It grows with each probe since the last
+  // commit.
+  size_t get_probe_size() const;
 
   // Returns the amount charged, which is the work that is lost if the backup loses.
   double charge_backup(const Prediction& prediction, base::Duration attempt_time,
@@ -40,6 +44,7 @@ class BackupBudget {
   double balance_ = kMaxCharge / 2;
   base::Duration probe_interval_ = kMinProbeInterval;
   base::TimePoint probed_at_;
+  size_t probe_count_ = 0;  // Since the last commit.
   base::TimePoint committed_at_;
 };
 

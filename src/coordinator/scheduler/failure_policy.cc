@@ -74,8 +74,11 @@ void FailurePolicy::add_worker(WorkerState& worker, base::TimePoint now) {
 }
 
 void FailurePolicy::withdraw_losses(const WorkerState& worker) {
-  for (auto& [index, history] : units_)
-    history.loss_count -= std::erase(history.lost_process_nonces, worker.process_nonce);
+  for (auto& [index, history] : units_) {
+    const size_t loss_count = std::erase(history.lost_process_nonces, worker.process_nonce);
+    history.loss_count -= loss_count;
+    history.fault_count -= loss_count;
+  }
 }
 
 void FailurePolicy::remove_worker(WorkerState& worker, std::span<const UnitTask> lost_tasks,

@@ -109,36 +109,44 @@ void Granter::grant_backups() {
        request != leases_.get_backup_requests().end() && count < kMaxCandidateCount; ++count) {
     const UnitRange units = leases_.get_runs().find(*request)->units;
     if (progress_.requires_preparation()) {
-      grant_prepared_backup(units);
-    } else if (WorkerState* worker = choice_.find_backup_worker(queues_.get_grant_queue(), units)) {
-      grant_attempt(*worker, units);
+      grant_prepared_backups(units);
+    } else {
+      while (leases_.get_backup_requests().contains(units.begin)) {
+        WorkerState* const worker = choice_.find_backup_worker(queues_.get_grant_queue(), units);
+        if (worker == nullptr) break;
+        grant_attempt(*worker, units);
+      }
     }
     request = leases_.get_backup_requests().lower_bound(units.end);
   }
 }
 
-// Has a second worker prepare the run, and grants it there once it is ready.
-void Granter::grant_prepared_backup(UnitRange units) {
+// Has other workers prepare the run, and grants it to each once it is ready there.
+void Granter::grant_prepared_backups(UnitRange units) {
   RunState& run = leases_.get_runs().at(units.begin);
-  if (WorkerState* reader = fleet_.find_worker(run.backup_reader_id)) {
-    if (fleet_.is_available(*reader) && reader->ready_runs.overlaps(units)) {
-      // Leases that overlap must be identical, so the late ones end.
-      if (reader->ready_runs.find_next(units.begin)->units != units)
-        return attempts_.revoke_run(units.begin);
-      if (queues_.count_busy_slots(*reader)) grant_attempt(*reader, units);
-      return;
+  for (const WorkerId reader_id : std::vector(run.backup_reader_ids)) {
+    if (WorkerState* reader = fleet_.find_worker(reader_id)) {
+      if (fleet_.is_available(*reader) && reader->ready_runs.overlaps(units)) {
+        // Leases that overlap must be identical, so the late ones end.
+        if (reader->ready_runs.find_next(units.begin)->units != units)
+          return attempts_.revoke_run(units.begin);
+        if (queues_.count_busy_slots(*reader)) grant_attempt(*reader, units);
+        continue;
+      }
+      const ReadState* read = reader->find_read(units);
+      if (fleet_.is_available(*reader) && read != nullptr &&
+          !context_.timing.predict_finish(*reader, *read, run.retry.move_count, context_.now)
+               .misses_deadline) {
+        continue;
+      }
+      run.retry.merge({.avoided_worker_ids = {reader->id}, .move_count = run.retry.move_count + 1});
     }
-    const ReadState* read = reader->find_read(units);
-    if (fleet_.is_available(*reader) && read != nullptr &&
-        !context_.timing.predict_finish(*reader, *read, run.retry.move_count, context_.now)
-             .misses_deadline) {
-      return;
-    }
-    run.retry.merge({.avoided_worker_ids = {reader->id}, .move_count = run.retry.move_count + 1});
-    run.backup_reader_id = kNoWorker;
+    std::erase(run.backup_reader_ids, reader_id);
   }
-  if (WorkerState* reader = choice_.find_backup_worker(queues_.get_read_queue(), units)) {
-    run.backup_reader_id = reader->id;
+  while (run.backup_reader_ids.size() < run.requested_backup_count) {
+    WorkerState* const reader = choice_.find_backup_worker(queues_.get_read_queue(), units);
+    if (reader == nullptr) return;
+    run.backup_reader_ids.push_back(reader->id);
     reader->backup_index = units.begin;
     assigner_.assign_backup(*reader, units);
   }

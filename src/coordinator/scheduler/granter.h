@@ -36,7 +36,7 @@ class Granter {
 
  private:
   void grant_backups();
-  void grant_prepared_backup(UnitRange units);
+  void grant_prepared_backups(UnitRange units);
   Constraint grant_ready_runs();
   Constraint grant_unassigned_units();
   void start_run(WorkerState& worker, UnitRange units);

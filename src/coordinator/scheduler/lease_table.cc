@@ -51,10 +51,9 @@ void LeaseTable::open_run(UnitRange units) {
 
 protocol::AttemptId LeaseTable::add_attempt(WorkerState& worker, UnitRange units) {
   RunState& run = runs_.at(units.begin);
-  if (!run.attempt_ids.empty()) {
+  std::erase(run.backup_reader_ids, worker.id);
+  if (run.requested_backup_count > 0 && --run.requested_backup_count == 0)
     backup_requests_.erase(units.begin);
-    run.backup_reader_id = kNoWorker;
-  }
   const protocol::UnitId unit = progress_.get_numbering().get_unit(units.begin);
   const auto unit_count = static_cast<uint32_t>(units.size());
   if (!progress_.is_loading())
@@ -83,8 +82,10 @@ void LeaseTable::erase_attempt(WorkerState& worker, protocol::AttemptId attempt_
   RunState& run = runs_.at(units.begin);
   run.attempt_ids.erase(std::ranges::find(run.attempt_ids, attempt_id));
   if (!run.attempt_ids.empty()) return;
-  const WorkerId assignee =
-      fleet_.get_workers().contains(run.backup_reader_id) ? run.backup_reader_id : kNoWorker;
+  const auto reader_id = std::ranges::find_if(run.backup_reader_ids, [this](WorkerId worker_id) {
+    return fleet_.get_workers().contains(worker_id);
+  });
+  const WorkerId assignee = reader_id == run.backup_reader_ids.end() ? kNoWorker : *reader_id;
   if (assignee != kNoWorker) run.retry.interrupted_at.reset();
   open_units_.insert_units(units, assignee, run.retry);
   withdraw_backup_request(units.begin);
@@ -92,13 +93,17 @@ void LeaseTable::erase_attempt(WorkerState& worker, protocol::AttemptId attempt_
   in_flight_unit_count_ -= units.size();
 }
 
-void LeaseTable::request_backup(UnitIndex index) { backup_requests_.insert(index); }
+void LeaseTable::request_backups(UnitIndex index, size_t backup_count) {
+  runs_.at(index).requested_backup_count = backup_count;
+  backup_requests_.insert(index);
+}
 
 void LeaseTable::withdraw_backup_request(UnitIndex index) {
   if (backup_requests_.erase(index) == 0) return;
   RunState& run = runs_.at(index);
   run.retry.interrupted_at.reset();
-  run.backup_reader_id = kNoWorker;
+  run.requested_backup_count = 0;
+  run.backup_reader_ids.clear();
   context_.backup_budget.refund_backup(std::exchange(run.backup_cost, 0));
 }
 

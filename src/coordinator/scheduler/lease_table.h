@@ -22,8 +22,9 @@ struct RunState {
   absl::InlinedVector<protocol::AttemptId, 2> attempt_ids;
   RetryState retry;
   double backup_cost = 0;  // Charged for the last request for a backup.
-  // The worker that prepares the run for the requested backup.
-  WorkerId backup_reader_id = kNoWorker;
+  size_t requested_backup_count = 0;
+  // The workers that prepare the run for the requested backups.
+  std::vector<WorkerId> backup_reader_ids;
 };
 
 // Every unit without a winner is either open or in exactly one run, whose attempts all cover the
@@ -47,7 +48,7 @@ class LeaseTable {
   // The units of a run are open again once it has no attempt.
   void erase_attempt(WorkerState& worker, protocol::AttemptId attempt_id);
 
-  void request_backup(UnitIndex index);
+  void request_backups(UnitIndex index, size_t backup_count);
   void withdraw_backup_request(UnitIndex index);
 
   OpenUnits& get_open_units() { return open_units_; }
@@ -64,7 +65,7 @@ class LeaseTable {
   OpenUnits open_units_;
   protocol::RangeMap<RunState> runs_;
   uint64_t in_flight_unit_count_ = 0;  // In all of runs_.
-  // The first units of the runs that need one more attempt.
+  // The first units of the runs that need more attempts.
   absl::btree_set<UnitIndex> backup_requests_;
   absl::flat_hash_map<protocol::AttemptId, Lease> leases_;
   std::vector<WorkerId> partition_owners_;  // The worker of each partition's last grant.

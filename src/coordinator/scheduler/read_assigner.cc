@@ -250,12 +250,16 @@ std::optional<UnitRange> ReadAssigner::choose_split(const WorkerState& worker,
 }
 
 // Extends units, within their split, over the unassigned ranges that follow. A lost worker leaves
-// several, which one read serves. A retry may be assigned whole, so it takes no other units.
+// several, which one read serves. A retry may be assigned whole, so it takes no other units. An
+// aborted run gets a read of its own if it would wait for the others.
 UnitIndex ReadAssigner::find_read_end(const WorkerState& worker, UnitRange units,
                                       const RetryState& retry) {
   const UnitIndex split_end = progress_.find_split_end(units.begin).value_or(units.end);
   while (const auto* next = leases_.get_open_units().get_ranges(kNoWorker).find(units.end)) {
-    if (units.end >= split_end || context_.fixed_assignment ||
+    const bool delays_aborted_run =
+        units.end < next->value.aborted_end &&
+        units.size() * context_.timing.get_slot_time(worker) > rpc::kWorkerHeartbeatInterval;
+    if (units.end >= split_end || context_.fixed_assignment || delays_aborted_run ||
         (retry.is_retry && !next->value.is_retry) ||
         next->value.is_retried_singly != retry.is_retried_singly ||
         context_.failure_policy.has_suspect(next->units) ||

@@ -75,10 +75,10 @@ UnitRange RunLengths::choose_run(const WorkerState& worker, UnitRange units) con
 
 int64_t RunLengths::choose_part_length(const WorkerState& worker, UnitIndex index) const {
   const double unit_seconds =
-      base::to_seconds(context_.timing.get_expected_time(worker)) / worker.pipeline_depth;
+      base::to_seconds(context_.timing.get_slot_time(worker)) / worker.pipeline_depth;
   if (unit_seconds == 0 || progress_.is_loading()) return INT32_MAX;
   const double speed = std::min(base::to_seconds(context_.timing.get_typical_compute_time()) /
-                                    base::to_seconds(context_.timing.get_expected_time(worker)),
+                                    base::to_seconds(context_.timing.get_slot_time(worker)),
                                 1.0);
   const double share = speed / (kPartsPerWorker * fleet_.get_trainer_count());
   const double read_length = base::to_seconds(context_.timing.get_read_time()) / unit_seconds;

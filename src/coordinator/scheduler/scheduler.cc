@@ -91,8 +91,10 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   }
   context_.servers_verified_at = std::max(context_.servers_verified_at, attempt.granted_at);
   context_.backup_budget.record_commit(fleet_.get_workers().size(), context_.now);
-  granter_.record_server_wait(context_.timing.record_commit(attempt, context_.now));
+  if (const auto server_wait = context_.timing.record_commit(winner, attempt, context_.now))
+    granter_.record_server_wait(*server_wait);
   context_.failure_policy.record_commit(winner, attempt, context_.now);
+  fleet_.record_commit(winner);
   leases_.erase_attempt(winner, attempt_id);
   attempts_.revoke_run(attempt.units.begin);
   leases_.get_open_units().erase_units(attempt.units);
@@ -101,8 +103,8 @@ void Scheduler::accept_commit(protocol::AttemptId attempt_id, base::TimePoint no
   context_.utilization.add_commit(attempt.units.size(), std::exchange(winner.occupied_seconds, 0));
   winner.committed_unit_count += attempt.units.size();
   winner.fault_count = 0;
-  winner.has_lost_units = winner.is_reassignment_counted = false;
-  winner.suspended_until = winner.progressed_at = context_.now;
+  winner.has_lost_units = winner.has_lost_pull = winner.is_reassignment_counted = false;
+  winner.suspended_until = winner.progressed_at = winner.committed_at = context_.now;
   queues_.update_queues(winner);
 }
 
@@ -117,7 +119,7 @@ void Scheduler::handle_durable_state(const protocol::JobState& state, base::Time
   context_.utilization = {};
   for (auto& [worker_id, worker] : fleet_.get_workers()) {
     worker.occupied_seconds = 0;
-    worker.recent_compute_times = {};
+    worker.recent_compute_times = worker.recent_server_waits = {};
     queues_.update_queues(worker);
   }
 }
@@ -178,6 +180,7 @@ base::Duration Scheduler::get_attempt_time(int64_t unit_count) const {
 
 void Scheduler::tick(base::TimePoint now) {
   advance_time(now);
+  queues_.requeue_deferred_workers();
   size_t computing_backup_count = 0;
   fleet_.visit_due_workers([&](WorkerState& worker) {
     worker.is_silent = worker.failure_detector.is_suspected(context_.now);
@@ -233,6 +236,7 @@ void Scheduler::end_session(WorkerState& worker) {
   queues_.dequeue_worker(worker);
   counters_.count_departure(worker, interrupted_at);
   fleet_.erase_worker(worker);
+  queues_.requeue_deferred_workers();
 }
 
 size_t Scheduler::count_units_in_flight() const { return leases_.get_runs().size(); }

@@ -59,6 +59,8 @@ struct SchedulerContext {
   bool has_failed = false;                          // SchedulerEffects::job_pause has been set.
   // Servers were reachable at this time: an attempt granted then has committed.
   base::TimePoint servers_verified_at;
+  // The start of the last wait for servers that lost its race while other attempts got through.
+  base::TimePoint isolation_seen_at;
   // The last time that a worker rejoined, or waited for the end of an outage.
   std::optional<base::TimePoint> outage_seen_at;
   SchedulerEffects effects;

@@ -91,18 +91,18 @@ std::string SchedulerStatus::describe_wait() const {
     return fmt::format("waiting for workers: all {} connected are excluded",
                        fleet_.get_workers().size());
   }
-  if (std::string retries = context_.failure_policy.describe_retries(); !retries.empty())
+  const bool is_committing = context_.now - context_.servers_verified_at <
+                             kMinReportedStall + 3 * (context_.timing.get_typical_compute_time() +
+                                                      context_.timing.get_typical_server_wait());
+  if (std::string retries = context_.failure_policy.describe_retries();
+      !retries.empty() && !is_committing)
     return retries;
   if (context_.now - counters_.get_clock_advanced_at().value_or(context_.started_at) <
       kMinReportedStall)
     return "";
   const bool is_granting = leases_.get_open_units().get_assignees().overlaps(
       {protocol::kAllUnits.begin, progress_.get_clock_window_end(progress_.get_oldest_index())});
-  if (is_granting && context_.now - context_.servers_verified_at <
-                         kMinReportedStall + 3 * (context_.timing.get_typical_compute_time() +
-                                                  context_.timing.get_typical_server_wait())) {
-    return "";
-  }
+  if (is_granting && is_committing) return "";
   std::string reason =
       fmt::format("clock {} has {} of {} units committed", progress_.get_min_clock(),
                   progress_.count_committed_units(progress_.get_min_clock()),

@@ -39,7 +39,10 @@ void StragglerPolicy::check_worker(WorkerState& worker) {
     ++index;
   }
   fleet_.update_stall(worker, has_missed_deadline && !worker.is_silent);
-  const bool is_faulty = worker.is_silent || worker.is_stalled || worker.fault_count > 1;
+  // A slow link loses its races sooner, so they say less.
+  const uint32_t max_fault_count = context_.timing.has_slow_link(worker) ? 3 : 1;
+  const bool is_faulty =
+      worker.is_silent || worker.is_stalled || worker.fault_count > max_fault_count;
   // Other workers read its input too, but without a fault it is still granted what it has ready.
   worker.is_stalled |=
       std::ranges::any_of(worker.attempts, &AttemptState::is_start_overdue) ||
@@ -142,13 +145,28 @@ void StragglerPolicy::check_running_attempt(const WorkerState& worker, AttemptSt
       (prediction.is_uncertain && !has_unblocked_worker(/*may_use_spare=*/attempt.is_blocked()))) {
     return;
   }
+  const size_t backup_count = prediction.is_uncertain ? choose_probe_size(worker) : 1;
   run.backup_cost = context_.backup_budget.charge_backup(prediction, attempt_time, context_.now);
   run.retry.is_retry = true;
   if ((prediction.misses_deadline || prediction.is_overdue) && !prediction.is_uncertain) {
     run.retry.interrupted_at = prediction.delayed_since;
     run.retry.requires_worker_with_commit |= attempt.is_retry && worker.committed_unit_count == 0;
   }
-  leases_.request_backup(units.begin);
+  leases_.request_backups(units.begin, backup_count);
+}
+
+// If the worker gets no reply although idle workers pass their probes of the servers, only attempts
+// show which of those share its fault. Backups would only delay a transfer that makes progress.
+size_t StragglerPolicy::choose_probe_size(const WorkerState& worker) const {
+  if (!worker.has_unresponsive_server || !context_.pause_reason.empty()) return 1;
+  const size_t idle_count = std::ranges::count_if(get_backup_queue(), [this](const auto& entry) {
+    return entry.second->attempts.empty() && fleet_.is_preferred(*entry.second);
+  });
+  return std::clamp<size_t>(idle_count, 1, context_.backup_budget.get_probe_size());
+}
+
+const WorkerQueue& StragglerPolicy::get_backup_queue() const {
+  return progress_.requires_preparation() ? queues_.get_read_queue() : queues_.get_grant_queue();
 }
 
 // Returns whether later units have taken a quarter of the clock window that these leave open.
@@ -291,12 +309,10 @@ bool StragglerPolicy::has_unblocked_worker(bool may_use_spare) {
     return false;
   }
   return std::exchange(probe_searched_at_, context_.now) != context_.now &&
-         std::ranges::any_of(progress_.requires_preparation() ? queues_.get_read_queue()
-                                                              : queues_.get_grant_queue(),
-                             [&](const auto& entry) {
-                               return entry.second->attempts.empty() &&
-                                      (may_use_spare || !choice_.is_spare(*entry.second));
-                             });
+         std::ranges::any_of(get_backup_queue(), [&](const auto& entry) {
+           return entry.second->attempts.empty() &&
+                  (may_use_spare || !choice_.is_spare(*entry.second));
+         });
 }
 
 }  // namespace spotps::coordinator

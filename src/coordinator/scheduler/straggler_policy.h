@@ -47,6 +47,8 @@ class StragglerPolicy {
                             const Prediction& prediction);
   void check_running_attempt(const WorkerState& worker, AttemptState& attempt,
                              const Prediction& prediction);
+  size_t choose_probe_size(const WorkerState& worker) const;
+  const WorkerQueue& get_backup_queue() const;
   bool lags_clock_window(UnitRange units) const;
   bool is_delaying_grants(const WorkerState& worker) const;
   bool needs_second_reader(const WorkerState& worker, UnitRange units) const;

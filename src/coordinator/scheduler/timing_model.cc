@@ -47,11 +47,6 @@ double get_ratio(base::Duration duration, base::Duration typical_duration) {
       kMaxOutlierRatio);
 }
 
-double get_speed(const WorkerState& worker) {
-  const base::Duration unit_time = worker.get_compute_time();
-  return unit_time > kZero ? 1 / base::to_seconds(unit_time) : 0;
-}
-
 }  // namespace
 
 void RecentDurations::add_sample(base::Duration sample, uint64_t sample_span) {
@@ -66,6 +61,17 @@ base::Duration RecentDurations::get_spread() const {
                   std::max(kMaxOutlierRatio * mean_ - mean_, rpc::kReassignmentDeadline * 3 / 4));
 }
 
+void RecentMedian::add_sample(base::Duration sample, size_t sample_span) {
+  samples_.push_back(sample);
+  while (samples_.size() > sample_span) samples_.pop_front();
+  if (8 * ++new_sample_count_ < samples_.size()) return;
+  new_sample_count_ = 0;
+  std::vector<base::Duration> samples(samples_.begin(), samples_.end());
+  const auto middle = samples.begin() + std::ssize(samples) / 2;
+  std::ranges::nth_element(samples, middle);
+  median_ = *middle;
+}
+
 TimingModel::TimingModel(const SchedulerOptions& options, base::Duration emulated_time,
                          bool prefetches_pulls)
     : options_(options), sample_span_(kMinSampleSpan), prefetches_pulls_(prefetches_pulls) {
@@ -76,12 +82,14 @@ void TimingModel::reset_attempt_times(base::Duration emulated_time) {
   mean_speed_ = overdue_fraction_ = 0;
   mean_run_length_ = 1;
   pull_times_ = push_times_ = compute_times_ = inactive_times_ = server_waits_ = {};
+  all_server_waits_ = {};
   if (emulated_time == kZero) return;
   compute_times_.add_sample(emulated_time, sample_span_);
   inactive_times_.add_sample(emulated_time, sample_span_);
 }
 
 void TimingModel::set_worker_count(size_t worker_count) {
+  worker_count_ = worker_count;
   sample_span_ = std::max<uint64_t>(kMinSampleSpan, worker_count);
 }
 
@@ -106,18 +114,50 @@ void TimingModel::record_computation(WorkerState& worker, const AttemptState& at
   inactive_times_.add_sample(attempt.max_inactive_time, sample_span_);
 }
 
-base::Duration TimingModel::record_commit(const AttemptState& attempt, base::TimePoint now) {
+base::Duration TimingModel::measure_server_wait(const AttemptState& attempt,
+                                                base::TimePoint now) const {
   const base::Duration idle_time = now - attempt.started_at - attempt.get_compute_time(now);
   // A worker may start an attempt this much early, to overlap its pull with the previous attempt.
   const base::Duration early_start = std::max(kZero, options_.grant_lead_time);
-  const base::Duration server_wait = std::max(kZero, idle_time - early_start);
+  return std::max(kZero, idle_time - early_start);
+}
+
+// A long run has more bytes, but a short one is not assumed to have fewer.
+double TimingModel::get_transfer_ratio(const AttemptState& attempt) const {
+  return std::max(static_cast<double>(attempt.units.size()) / mean_run_length_, 1.0);
+}
+
+void TimingModel::add_server_wait(WorkerState& worker, const AttemptState& attempt,
+                                  base::Duration server_wait) const {
+  worker.recent_server_waits[worker.server_wait_count++ % worker.recent_server_waits.size()] =
+      base::scale_duration(server_wait, 1 / get_transfer_ratio(attempt));
+  worker.had_slow_link = has_slow_link(worker);
+}
+
+std::optional<base::Duration> TimingModel::record_commit(WorkerState& worker,
+                                                         const AttemptState& attempt,
+                                                         base::TimePoint now) {
+  const base::Duration server_wait = measure_server_wait(attempt, now);
+  committed_grant_time_ = std::max(committed_grant_time_, attempt.granted_at);
+  // A change that all workers share moves the median before each has three samples of it.
+  all_server_waits_.add_sample(server_wait, 4 * worker_count_);
+  add_server_wait(worker, attempt, server_wait);
+  if (has_slow_link(worker)) return std::nullopt;
   server_waits_.add_sample(server_wait, sample_span_);
   pull_times_.add_sample(attempt.pull_time, sample_span_);
-  committed_grant_time_ = std::max(committed_grant_time_, attempt.granted_at);
   if (attempt.phase == pb::ATTEMPT_PUSHING) {
     push_times_.add_sample(now - attempt.blocked_since, sample_span_);
   }
   return server_wait;
+}
+
+// A worker that loses every race gives no other sample; assume that it was halfway.
+void TimingModel::record_lost_race(WorkerState& worker, const AttemptState& attempt,
+                                   base::TimePoint now) const {
+  if (attempt.phase != pb::ATTEMPT_QUEUED && !worker.is_silent &&
+      (attempt.is_blocked() || has_slow_link(worker)))
+    add_server_wait(worker, attempt,
+                    2 * (now - attempt.started_at) - attempt.get_compute_time(now));
 }
 
 void TimingModel::record_read(WorkerState& worker, const ReadState& read, base::TimePoint now) {
@@ -165,6 +205,17 @@ base::Duration TimingModel::get_expected_time(const WorkerState& worker) const {
   return worker_time > kZero ? worker_time : get_typical_compute_time();
 }
 
+// get_attempt_limit lets no push of a slow link overlap the next attempt.
+base::Duration TimingModel::get_slot_time(const WorkerState& worker) const {
+  const base::Duration compute_time = get_expected_time(worker);
+  if (!has_slow_link(worker)) return compute_time;
+  return compute_time + base::scale_duration(worker.get_server_wait(), 1 / mean_run_length_);
+}
+
+double TimingModel::get_speed(const WorkerState& worker) const {
+  return worker.get_compute_time() > kZero ? 1 / base::to_seconds(get_slot_time(worker)) : 0;
+}
+
 base::Duration TimingModel::get_attempt_time(int64_t unit_count) const {
   return options_.tick_interval + unit_count * get_typical_compute_time() +
          get_typical_server_wait();
@@ -181,7 +232,15 @@ bool TimingModel::has_normal_speed(const WorkerState& worker) const {
 // Compares whole runs, and ignores differences that are too short to matter.
 bool TimingModel::is_slow(const WorkerState& worker) const {
   return base::scale_duration(worker.get_compute_time() / kSlowRatio - get_typical_compute_time(),
-                              mean_run_length_) > options_.tick_interval;
+                              mean_run_length_) > options_.tick_interval ||
+         has_slow_link(worker);
+}
+
+bool TimingModel::has_slow_link(const WorkerState& worker) const {
+  const base::Duration run_time =
+      base::scale_duration(get_typical_compute_time(), mean_run_length_);
+  return run_time + worker.get_server_wait() >
+         kSlowRatio * (run_time + all_server_waits_.get_median() + options_.tick_interval);
 }
 
 Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptState& attempt,
@@ -233,7 +292,26 @@ Prediction TimingModel::predict_finish(const WorkerState& worker, const AttemptS
       is_silent ? Prediction::kInfinite : planned_time + kOverrunRatio * prediction.overrun;
   prediction.misses_deadline |= is_silent;
   add_pull_delay(attempt, now, prediction);
+  add_link_delay(worker, attempt, now, prediction);
   return prediction;
+}
+
+// The attempt is expected to take as long as its worker's last ones, but only as far as its own
+// overrun confirms that. A link that has recovered therefore wins its race.
+void TimingModel::add_link_delay(const WorkerState& worker, const AttemptState& attempt,
+                                 base::TimePoint now, Prediction& prediction) const {
+  prediction.has_slow_link = has_slow_link(worker);
+  if (!prediction.has_slow_link || attempt.phase == pb::ATTEMPT_QUEUED ||
+      prediction.misses_deadline)
+    return;
+  const base::Duration wait =
+      now - attempt.started_at - attempt.units.size() * get_expected_time(worker);
+  const base::Duration own_overrun =
+      wait - base::scale_duration(worker.get_server_wait(), get_transfer_ratio(attempt));
+  prediction.remaining_time =
+      std::min(kOverrunRatio * std::max(kZero, wait - get_typical_server_wait()),
+               std::max(-own_overrun, kOverrunRatio * own_overrun));
+  prediction.is_uncertain = false;
 }
 
 // Waits for pulls add up, although none of them is late. The fleet's longest sum does not extend
@@ -310,6 +388,7 @@ bool TimingModel::are_servers_queueing() const {
 }
 
 size_t TimingModel::get_attempt_limit(const WorkerState& worker) const {
+  if (has_slow_link(worker)) return worker.pipeline_depth;
   const base::Duration server_wait = std::max(get_typical_server_wait(), kMaxUnloadedServerWait);
   const size_t unloaded_limit = worker.pipeline_depth * kMaxAttemptsPerSlot;
   return std::max<size_t>(worker.pipeline_depth + 1,

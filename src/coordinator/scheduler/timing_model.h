@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "coordinator/scheduler/scheduler_options.h"
 #include "coordinator/scheduler/worker_state.h"
 
@@ -25,6 +27,19 @@ class RecentDurations {
   std::array<base::Duration, 2> maxima_{};
 };
 
+// The median of the recent samples of a duration, or zero before the first.
+class RecentMedian {
+ public:
+  // The median covers the last sample_span samples, and lags by up to an eighth of them.
+  void add_sample(base::Duration sample, size_t sample_span);
+  base::Duration get_median() const { return median_; }
+
+ private:
+  std::deque<base::Duration> samples_;
+  size_t new_sample_count_ = 0;
+  base::Duration median_{0};
+};
+
 // When an attempt or a read will finish.
 struct Prediction {
   static constexpr base::Duration kInfinite = base::Duration::max();
@@ -39,6 +54,8 @@ struct Prediction {
   bool is_overdue = false;
   // No comparable attempt has finished, so the delay may be the whole fleet's.
   bool is_uncertain = false;
+  // Its worker has a slow link, so the units would not be late on other workers.
+  bool has_slow_link = false;
 };
 
 // What the fleet's recent reads, compute times and waits for servers say about a worker's work.
@@ -55,8 +72,13 @@ class TimingModel {
   void set_worker_count(size_t worker_count);
   // Call when the attempt has finished computing.
   void record_computation(WorkerState& worker, const AttemptState& attempt);
-  // Returns the time for which the attempt waited for servers.
-  base::Duration record_commit(const AttemptState& attempt, base::TimePoint now);
+  // Returns the time for which the attempt waited for servers, or nullopt if the worker has a slow
+  // link, whose waits say nothing about the servers.
+  std::optional<base::Duration> record_commit(WorkerState& worker, const AttemptState& attempt,
+                                              base::TimePoint now);
+  // Call when a late attempt is revoked.
+  void record_lost_race(WorkerState& worker, const AttemptState& attempt,
+                        base::TimePoint now) const;
   // Call when all its units are prepared.
   void record_read(WorkerState& worker, const ReadState& read, base::TimePoint now);
   // Call when its units move to another worker because it is slow.
@@ -67,6 +89,10 @@ class TimingModel {
   base::Duration get_typical_compute_time() const { return compute_times_.get_mean(); }
   base::Duration get_typical_server_wait() const { return server_waits_.get_mean(); }
   base::Duration get_expected_time(const WorkerState& worker) const;
+
+  // Returns the time for which a unit occupies a slot of the worker. That is get_expected_time,
+  // unless the worker has a slow link.
+  base::Duration get_slot_time(const WorkerState& worker) const;
 
   // Returns the time that an attempt's pull and push usually take, or zero before the first.
   base::Duration get_exchange_time() const;
@@ -86,7 +112,10 @@ class TimingModel {
 
   // Returns false if the worker's speed is not yet measured.
   bool has_normal_speed(const WorkerState& worker) const;
+  // By its computations or by its link.
   bool is_slow(const WorkerState& worker) const;
+  // Returns whether its waits for servers make its attempts much longer than most that commit.
+  bool has_slow_link(const WorkerState& worker) const;
 
   Prediction predict_finish(const WorkerState& worker, const AttemptState& attempt,
                             base::TimePoint now) const;
@@ -105,11 +134,18 @@ class TimingModel {
   // compute.
   bool are_servers_queueing() const;
 
-  // The most attempts that a worker may hold. Falls when servers are slow to answer, because more
+  // The most attempts that a worker may hold. Falls when servers or its link are slow, because more
   // attempts would only lengthen their queues and make reads staler.
   size_t get_attempt_limit(const WorkerState& worker) const;
 
  private:
+  double get_speed(const WorkerState& worker) const;
+  base::Duration measure_server_wait(const AttemptState& attempt, base::TimePoint now) const;
+  double get_transfer_ratio(const AttemptState& attempt) const;
+  void add_server_wait(WorkerState& worker, const AttemptState& attempt,
+                       base::Duration server_wait) const;
+  void add_link_delay(const WorkerState& worker, const AttemptState& attempt, base::TimePoint now,
+                      Prediction& prediction) const;
   void add_pull_delay(const AttemptState& attempt, base::TimePoint now,
                       Prediction& prediction) const;
 
@@ -128,7 +164,9 @@ class TimingModel {
   RecentDurations push_times_;
   RecentDurations compute_times_;
   RecentDurations inactive_times_;
-  RecentDurations server_waits_;
+  RecentDurations server_waits_;  // These and those of pulls and pushes omit slow links.
+  size_t worker_count_ = 0;
+  RecentMedian all_server_waits_;
 };
 
 }  // namespace spotps::coordinator

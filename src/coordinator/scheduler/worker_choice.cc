@@ -207,15 +207,24 @@ bool WorkerChoice::has_skipped_units(UnitIndex first_index,
 }
 
 WorkerState* WorkerChoice::find_backup_worker(const WorkerQueue& queue, UnitRange units) {
+  const auto accepts_backup = [&](const WorkerState& worker) {
+    const auto* run = leases_.get_runs().find(worker.backup_index);
+    const bool prepares_backup =
+        run != nullptr && std::ranges::count(run->value.backup_reader_ids, worker.id) > 0;
+    return !prepares_backup && !worker.has_attempt(units) && !worker.has_late_attempt() &&
+           units.size() <= worker.max_run_length &&
+           accepts_units(worker, units, leases_.get_runs().at(units.begin).retry);
+  };
+  // The workers at the head of the queue have been idle longest, so their health is least known.
+  for (const WorkerId worker_id : fleet_.get_recent_committer_ids()) {
+    WorkerState* const worker = fleet_.find_worker(worker_id);
+    if (worker != nullptr && worker->attempts.empty() && worker->reads.empty() &&
+        queue.contains(*worker) && fleet_.is_preferred(*worker) && accepts_backup(*worker))
+      return worker;
+  }
   size_t candidate_count = 0;
   for (const auto& [key, worker] : queue) {
-    const auto* run = leases_.get_runs().find(worker->backup_index);
-    const bool prepares_backup = run != nullptr && run->value.backup_reader_id == worker->id;
-    if (!prepares_backup && !worker->has_attempt(units) && !worker->has_late_attempt() &&
-        units.size() <= worker->max_run_length &&
-        accepts_units(*worker, units, leases_.get_runs().at(units.begin).retry)) {
-      return worker;
-    }
+    if (accepts_backup(*worker)) return worker;
     if (++candidate_count == kMaxCandidateCount) break;
   }
   return nullptr;

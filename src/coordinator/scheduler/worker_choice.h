@@ -32,6 +32,7 @@ class WorkerChoice {
   // Returns whether another worker could be offered earlier units than those of its search.
   bool has_skipped_units(UnitIndex first_index, std::optional<UnitRange> found_units) const;
 
+  // Prefers the idle worker that has committed last.
   // A worker with a late attempt would probably be late with the backup too.
   WorkerState* find_backup_worker(const WorkerQueue& queue, UnitRange units);
 

@@ -98,8 +98,8 @@ bool WorkerFleet::has_late_read(const WorkerState& worker) const {
 
 bool WorkerFleet::is_preferred(const WorkerState& worker) const {
   return worker.fault_count == 0 && !worker.failures && !worker.has_lost_units &&
-         !worker.has_unresponsive_server && !context_.timing.is_slow(worker) &&
-         !worker.has_late_attempt() && !has_late_read(worker);
+         !worker.has_lost_pull && !worker.has_unresponsive_server &&
+         !context_.timing.is_slow(worker) && !worker.has_late_attempt() && !has_late_read(worker);
 }
 
 bool WorkerFleet::has_healthier_worker(const WorkerState& worker,
@@ -131,6 +131,11 @@ void WorkerFleet::update_preferred_workers() {
       if (preferred_worker_ids_.size() == kMaxCandidateCount) break;
     }
   }
+}
+
+void WorkerFleet::record_commit(const WorkerState& worker) {
+  recent_committer_ids_.push_front(worker.id);
+  if (recent_committer_ids_.size() > kMaxCandidateCount) recent_committer_ids_.pop_back();
 }
 
 void WorkerFleet::record_silence(WorkerState& worker) {

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -42,6 +43,7 @@ class WorkerFleet {
 
   bool has_cut_off_attempt() const;
   void update_preferred_workers();
+  void record_commit(const WorkerState& worker);
 
   // Workers that fall silent together keep their sessions for longer. Their work moves all the
   // same.
@@ -52,6 +54,7 @@ class WorkerFleet {
 
   std::map<WorkerId, WorkerState>& get_workers() { return workers_; }
   const std::vector<WorkerId>& get_preferred_worker_ids() const { return preferred_worker_ids_; }
+  const std::deque<WorkerId>& get_recent_committer_ids() const { return recent_committer_ids_; }
   uint32_t get_trainer_count() const { return trainer_count_; }
   uint64_t get_slot_count() const { return slot_count_; }
 
@@ -67,6 +70,7 @@ class WorkerFleet {
   // One for each worker. Contiguous, so that a tick skips most of a large fleet cheaply.
   std::vector<WorkerCheck> worker_checks_;
   std::vector<WorkerId> preferred_worker_ids_;  // The lowest of them, as of the last tick.
+  std::deque<WorkerId> recent_committer_ids_;   // Of the last commits, the newest first.
   uint32_t trainer_count_ = 0;
   uint64_t slot_count_ = 0;  // Of the trainers.
   WorkerId last_silent_worker_id_ = kNoWorker;

@@ -14,16 +14,17 @@ namespace spotps::coordinator {
 // Workers that can take work, by ascending priority and then in order of arrival.
 class WorkerQueue {
  public:
-  using Priority = std::array<int64_t, 2>;
+  using Priority = std::array<int64_t, 3>;
 
   size_t size() const { return workers_.size(); }
+  bool contains(const WorkerState& worker) const { return keys_.contains(worker.id); }
 
   // These iterate over pairs of a key and a WorkerState*.
   auto begin() const { return workers_.begin(); }
   auto end() const { return workers_.end(); }
 
   // Returns the first worker whose priority is at least min_priority, or null.
-  WorkerState* find_first(Priority min_priority = {INT64_MIN, INT64_MIN}) const {
+  WorkerState* find_first(Priority min_priority = {INT64_MIN, INT64_MIN, INT64_MIN}) const {
     const auto entry = workers_.lower_bound({min_priority, 0});
     return entry == workers_.end() ? nullptr : entry->second;
   }

@@ -21,7 +21,14 @@ void WorkerQueues::update_queues(WorkerState& worker) {
 
 void WorkerQueues::defer_worker(WorkerQueue& queue, WorkerState& worker) {
   queue.remove_worker(worker);
-  fleet_.schedule_check(worker, context_.now);
+  deferred_worker_ids_.push_back(worker.id);
+}
+
+void WorkerQueues::requeue_deferred_workers() {
+  for (const WorkerId worker_id : deferred_worker_ids_) {
+    if (WorkerState* worker = fleet_.find_worker(worker_id)) update_queues(*worker);
+  }
+  deferred_worker_ids_.clear();
 }
 
 void WorkerQueues::dequeue_worker(WorkerState& worker) {
@@ -94,7 +101,7 @@ base::Duration WorkerQueues::estimate_backlog(const WorkerState& worker, UnitInd
   base::Duration time{0};
   if (progress_.is_loading()) return time;
   for (const auto& [range_end, entry] : leases_.get_open_units().get_ranges(worker.id)) {
-    if (range_end <= end) time += entry.units.size() * context_.timing.get_expected_time(worker);
+    if (range_end <= end) time += entry.units.size() * context_.timing.get_slot_time(worker);
   }
   for (const AttemptState& attempt : worker.attempts) {
     if (attempt.phase == pb::ATTEMPT_PUSHING) continue;
@@ -129,23 +136,38 @@ std::optional<WorkerQueue::Priority> WorkerQueues::get_grant_priority(
     const WorkerState& worker) const {
   const std::optional<uint32_t> busy_count = count_busy_slots(worker);
   if (!busy_count) return std::nullopt;
-  if (!progress_.requires_preparation())
-    return WorkerQueue::Priority{*busy_count,
-                                 context_.timing.is_slow(worker) || worker.has_unresponsive_server};
+  if (!progress_.requires_preparation()) {
+    // A worker that has been idle since another was cut off may share that fault.
+    return WorkerQueue::Priority{
+        *busy_count,
+        context_.timing.is_slow(worker) || worker.has_unresponsive_server || worker.has_lost_pull,
+        worker.committed_at < context_.isolation_seen_at};
+  }
   const std::optional<UnitRange> run = find_ready_run(worker);
   if (!run) return std::nullopt;
   return WorkerQueue::Priority{*busy_count >= worker.pipeline_depth, get_grant_rank(worker, *run)};
 }
 
-// Orders workers by the time that they would take for one more assignment.
+// Returns the time in which the worker computes its assigned units whose attempt was aborted.
+base::Duration WorkerQueues::estimate_aborted_backlog(const WorkerState& worker) const {
+  int64_t unit_count = 0;
+  for (const auto& [end, entry] : leases_.get_open_units().get_ranges(worker.id))
+    unit_count += std::clamp(entry.value.aborted_end, entry.units.begin, end) - entry.units.begin;
+  return unit_count / worker.pipeline_depth * context_.timing.get_slot_time(worker);
+}
+
+// Orders workers by the time that they would take for one more assignment. An aborted run overtakes
+// all but other aborted runs, so those count first.
 std::optional<WorkerQueue::Priority> WorkerQueues::get_read_priority(
     const WorkerState& worker) const {
   if (!fleet_.can_read(worker)) return std::nullopt;
   if (fleet_.has_late_read(worker)) return WorkerQueue::Priority{2, std::ssize(worker.reads)};
-  if (!has_read_capacity(worker, protocol::kAllUnits.end)) {
+  const int64_t aborted_rank = estimate_aborted_backlog(worker) / rpc::kWorkerHeartbeatInterval;
+  if (aborted_rank > 0 || !has_read_capacity(worker, protocol::kAllUnits.end)) {
     const base::TimePoint free_at =
         context_.now + estimate_backlog(worker, protocol::kAllUnits.end);
-    return WorkerQueue::Priority{1, free_at.time_since_epoch() / rpc::kHeartbeatInterval};
+    return WorkerQueue::Priority{1, aborted_rank,
+                                 free_at.time_since_epoch() / rpc::kHeartbeatInterval};
   }
   const double speed =
       worker.get_compute_time() > base::Duration{0}

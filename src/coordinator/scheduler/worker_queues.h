@@ -17,8 +17,10 @@ class WorkerQueues {
 
   void update_queues(WorkerState& worker);
 
-  // A worker that cannot take the units on offer is considered again at the next tick.
+  // A worker that cannot take the units on offer leaves the queue until its next event, or until
+  // requeue_deferred_workers. Call that at each tick, and when a lost worker's units are offered.
   void defer_worker(WorkerQueue& queue, WorkerState& worker);
+  void requeue_deferred_workers();
 
   void dequeue_worker(WorkerState& worker);
 
@@ -45,6 +47,7 @@ class WorkerQueues {
 
  private:
   std::optional<UnitRange> find_aborted_run(const WorkerState& worker) const;
+  base::Duration estimate_aborted_backlog(const WorkerState& worker) const;
   std::optional<WorkerQueue::Priority> get_grant_priority(const WorkerState& worker) const;
   std::optional<WorkerQueue::Priority> get_read_priority(const WorkerState& worker) const;
 
@@ -54,6 +57,7 @@ class WorkerQueues {
   LeaseTable& leases_;
   WorkerQueue grant_queue_;
   WorkerQueue read_queue_;
+  std::vector<WorkerId> deferred_worker_ids_;
 };
 
 }  // namespace spotps::coordinator

@@ -104,11 +104,16 @@ struct WorkerState {
   std::vector<UnitTask> aborted_computations;
   protocol::Clock clock = 0;
   uint64_t committed_unit_count = 0;
+  base::TimePoint committed_at;
   double occupied_seconds = 0;  // Since its last commit. See UtilizationMeter::add_usage.
   // Per unit. Zero until three attempts have been measured.
   std::array<base::Duration, 3> recent_compute_times{};
   uint64_t sample_count = 0;
-  bool was_overdue = false;  // Its last computation.
+  // Of whole attempts, scaled down to a usual run. Zero until three have been measured.
+  std::array<base::Duration, 3> recent_server_waits{};
+  uint64_t server_wait_count = 0;
+  bool had_slow_link = false;  // As of the last of them.
+  bool was_overdue = false;    // Its last computation.
 
   // What it holds, as of its last report that acknowledged input_sequence. That can include units
   // which are assigned to another worker.
@@ -143,6 +148,8 @@ struct WorkerState {
   std::shared_ptr<WorkerFailures> failures;  // Null if none since the last commit.
   // Since its last commit. Units taken from it are a reassignment if it turns out to be faulty.
   bool has_lost_units = false;
+  // Since its last commit, an attempt was revoked during a pull, so it may not reach the servers.
+  bool has_lost_pull = false;
   bool is_reassignment_counted = false;
 
   size_t check_index = 0;  // In WorkerFleet::worker_checks_.
@@ -152,6 +159,13 @@ struct WorkerState {
 
   void add_compute_time(base::Duration compute_time) {
     recent_compute_times[sample_count++ % recent_compute_times.size()] = compute_time;
+  }
+
+  // It takes three long waits in a row to make a link slow, and three short ones to end that: a
+  // saturated link is fast again as soon as its workers get less work.
+  base::Duration get_server_wait() const {
+    return had_slow_link ? std::ranges::max(recent_server_waits)
+                         : std::ranges::min(recent_server_waits);
   }
 
   // A pipelined worker's other attempts may be waiting behind a pull, whatever their phase.

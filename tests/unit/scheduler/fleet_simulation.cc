@@ -290,7 +290,7 @@ void FleetSimulation::receive_update(Worker& worker, const pb::WorkerUpdate& upd
   if (!worker.is_alive || worker.is_silent) return;
   bool has_changed = worker.is_draining;
   if (!worker.reaches_servers && !worker.unanswered_since &&
-      (update.probes_servers() || !update.grants().empty())) {
+      ((update.probes_servers() && !worker.answers_probes) || !update.grants().empty())) {
     worker.unanswered_since = now_;
   }
   for (const auto& grant : update.grants()) {
@@ -397,8 +397,9 @@ void FleetSimulation::advance_attempt(Worker& worker, protocol::AttemptId attemp
     attempt->compute_time += now_ - attempt->phase_started_at;
     worker.unreported_cpu_time += attempt->compute_time;
     enter_phase(worker, *attempt, pb::ATTEMPT_PUSHING,
-                kStageTime + std::max(draw_server_delay(attempt->unit_count),
-                                      queue_exchange(worker, *attempt, 1 - kPullByteFraction)));
+                kStageTime + worker.push_delay +
+                    std::max(draw_server_delay(attempt->unit_count),
+                             queue_exchange(worker, *attempt, 1 - kPullByteFraction)));
   }
   start_next_attempt(worker);
 }
@@ -462,6 +463,11 @@ base::Duration FleetSimulation::draw_server_delay(uint32_t unit_count) {
 
 base::Duration FleetSimulation::queue_exchange(Worker& worker, const Worker::Attempt& attempt,
                                                double fraction) {
+  if (SimulatedLink* link = worker.link.get()) {
+    link->free_at = std::max(link->free_at, now_) +
+                    base::scale_duration(link->unit_transfer_time, fraction * attempt.unit_count);
+    return link->free_at - now_;
+  }
   if (options_.exchange_cpu_time == base::Duration{0}) return {};
   const base::Duration cpu_time = base::scale_duration(
       options_.exchange_cpu_time, fraction * attempt.unit_count / worker.speed);

@@ -58,6 +58,12 @@ struct SimulatedRead {
   base::Duration cpu_time{0};  // Spent on its next run.
 };
 
+// Transfers the pulls and pushes of its workers in turn, also those of revoked attempts.
+struct SimulatedLink {
+  base::Duration unit_transfer_time{0};
+  base::TimePoint free_at;
+};
+
 // An event simulation of the production Scheduler and JobState, with modelled workers, servers and
 // log. Aborts if a grant breaks the staleness bound, a unit commits twice or an attempt is decided
 // twice.
@@ -70,7 +76,10 @@ class FleetSimulation {
     bool starts_attempts = true;                // false stalls it between two units.
     bool is_silent = false;
     bool reaches_servers = true;
+    bool answers_probes = false;  // Although it does not reach the servers otherwise.
     base::Duration pull_delay{0};
+    base::Duration push_delay{0};
+    std::shared_ptr<SimulatedLink> link;  // Null is unlimited.
     std::function<bool(protocol::UnitId)> fails_unit;
     double fetch_speed = 1;
     std::function<bool(protocol::UnitRange)> fails_read;
