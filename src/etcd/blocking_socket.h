@@ -23,6 +23,7 @@ class BlockingSocket {
   explicit BlockingSocket(std::stop_token stop_token);
 
   void set_timeout(base::Duration timeout) { timeout_ = timeout; }
+  void set_stop_token(std::stop_token stop_token) { stop_token_ = std::move(stop_token); }
 
   // Closes any earlier connection.
   asio::error_code connect(const asio::ip::tcp::endpoint& endpoint,

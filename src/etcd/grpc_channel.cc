@@ -6,7 +6,10 @@
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl.hpp>
 #include <asio/write.hpp>
+#include <map>
+#include <mutex>
 #include <optional>
+#include <tuple>
 
 #include "etcd/blocking_socket.h"
 #include "net/address.h"
@@ -20,6 +23,10 @@ namespace {
 // A gRPC message is a compression flag, a big-endian 32-bit length and the serialized message.
 constexpr size_t kMessagePrefixBytes = 5;
 constexpr int32_t kFlowControlWindowBytes = 1 << 30;
+// Above the intervals of the polls during a start, and below those of failure detection.
+constexpr base::Duration kReusePeriod = std::chrono::milliseconds(50);
+// Renewed credentials take effect after this long.
+constexpr base::Duration kContextLifetime = std::chrono::seconds(1);
 
 struct Call {
   std::string request_body;
@@ -134,6 +141,14 @@ class Http2Channel final : public GrpcChannel {
     });
   }
 
+  void set_stop_token(std::stop_token stop_token) { socket_.set_stop_token(std::move(stop_token)); }
+
+  // Returns whether the last call has succeeded within kReusePeriod.
+  bool is_reusable() const {
+    return call_.status_code == "0" && call_.is_finished &&
+           std::chrono::steady_clock::now() < reply_time_ + kReusePeriod;
+  }
+
   Status call(const std::string& method, const google::protobuf::MessageLite& request,
               google::protobuf::MessageLite& response, base::Duration timeout) override {
     call_ = {.request_body = encode_message(request)};
@@ -150,6 +165,7 @@ class Http2Channel final : public GrpcChannel {
       RETURN_IF_ERROR(send_frames(timeout));
       if (!call_.is_finished) RETURN_IF_ERROR(receive_frames(timeout));
     }
+    reply_time_ = std::chrono::steady_clock::now();
     return decode_response(response);
   }
 
@@ -214,9 +230,78 @@ class Http2Channel final : public GrpcChannel {
   std::shared_ptr<asio::ssl::context> tls_context_;
   std::optional<asio::ssl::stream<BlockingSocket&>> tls_stream_;
   Call call_;
+  base::TimePoint reply_time_;
   nghttp2_session* session_ = create_session(call_);
   std::string output_;
   std::array<uint8_t, 64 << 10> input_;
+};
+
+// Coordinators poll a starting cluster every few milliseconds, each time with a new channel.
+// Loading the credentials and a handshake take about 4 ms of CPU time, so both are reused.
+// Thread-safe.
+class TlsChannelCache {
+ public:
+  // The address, and the fields of GrpcSecurity.
+  using Key = std::tuple<std::string, std::string, bool>;
+
+  static TlsChannelCache& get_instance() {
+    static auto* const cache = new TlsChannelCache;  // Outlives every thread.
+    return *cache;
+  }
+
+  // Returns null if there is none.
+  std::unique_ptr<Http2Channel> take_channel(const Key& key) {
+    const std::lock_guard lock(mutex_);
+    remove_expired_channels();
+    const auto entry = channels_.find(key);
+    return entry == channels_.end() ? nullptr : std::move(channels_.extract(entry).mapped());
+  }
+
+  void add_channel(Key key, std::unique_ptr<Http2Channel> channel) {
+    const std::lock_guard lock(mutex_);
+    channels_.emplace(std::move(key), std::move(channel));
+    remove_expired_channels();
+  }
+
+  Result<std::shared_ptr<asio::ssl::context>> load_context(const std::string& directory) {
+    const std::lock_guard lock(mutex_);
+    const base::TimePoint now = std::chrono::steady_clock::now();
+    if (directory != context_directory_ || now > context_time_ + kContextLifetime) {
+      ASSIGN_OR_RETURN(context_, net::make_tls_context(directory));
+      context_directory_ = directory;
+      context_time_ = now;
+    }
+    return context_;
+  }
+
+ private:
+  void remove_expired_channels() {
+    std::erase_if(channels_, [](const auto& entry) { return !entry.second->is_reusable(); });
+  }
+
+  std::mutex mutex_;
+  std::multimap<Key, std::unique_ptr<Http2Channel>> channels_;
+  std::shared_ptr<asio::ssl::context> context_;
+  std::string context_directory_;
+  base::TimePoint context_time_;
+};
+
+class CachedChannel final : public GrpcChannel {
+ public:
+  CachedChannel(TlsChannelCache::Key key, std::unique_ptr<Http2Channel> channel)
+      : key_(std::move(key)), channel_(std::move(channel)) {}
+  ~CachedChannel() override {
+    TlsChannelCache::get_instance().add_channel(std::move(key_), std::move(channel_));
+  }
+
+  Status call(const std::string& method, const google::protobuf::MessageLite& request,
+              google::protobuf::MessageLite& response, base::Duration timeout) override {
+    return channel_->call(method, request, response, timeout);
+  }
+
+ private:
+  TlsChannelCache::Key key_;
+  std::unique_ptr<Http2Channel> channel_;
 };
 
 }  // namespace
@@ -225,15 +310,21 @@ Result<std::unique_ptr<GrpcChannel>> GrpcChannel::connect(const std::string& add
                                                           const GrpcSecurity& security,
                                                           base::Duration timeout,
                                                           std::stop_token stop_token) {
+  TlsChannelCache& cache = TlsChannelCache::get_instance();
+  TlsChannelCache::Key key(address, security.credentials_directory, security.verifies_host_name);
+  if (auto channel = cache.take_channel(key)) {
+    channel->set_stop_token(std::move(stop_token));
+    return std::make_unique<CachedChannel>(std::move(key), std::move(channel));
+  }
   ASSIGN_OR_RETURN(const net::Address parsed_address, net::parse_address(address));
   auto channel = std::make_unique<Http2Channel>(address, std::move(stop_token));
   RETURN_IF_ERROR(channel->open_socket(parsed_address, timeout));
   if (security.credentials_directory.empty()) return channel;
-  ASSIGN_OR_RETURN(auto context, net::make_tls_context(security.credentials_directory));
+  ASSIGN_OR_RETURN(auto context, cache.load_context(security.credentials_directory));
   std::optional<std::string> expected_host;
   if (security.verifies_host_name) expected_host = parsed_address.host;
   RETURN_IF_ERROR(channel->start_tls(std::move(context), expected_host, timeout));
-  return channel;
+  return std::make_unique<CachedChannel>(std::move(key), std::move(channel));
 }
 
 }  // namespace spotps::etcd

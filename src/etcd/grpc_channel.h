@@ -19,7 +19,8 @@ struct GrpcSecurity {
 // One HTTP/2 connection for blocking unary gRPC calls. Not thread-safe.
 class GrpcChannel {
  public:
-  // A stop request ends every wait of the channel, as a timeout does.
+  // A stop request ends every wait of the channel, as a timeout does. With TLS, the result may be
+  // the connection of a destroyed channel whose last call has just succeeded.
   static Result<std::unique_ptr<GrpcChannel>> connect(const std::string& address,
                                                       const GrpcSecurity& security,
                                                       base::Duration timeout,

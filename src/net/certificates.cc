@@ -194,8 +194,12 @@ Status create_cluster_credentials(const std::string& directory, int valid_day_co
     RETURN_IF_ERROR(
         issue_credentials(authority, name, hosts, fmt::format("{}/{}", directory, name)));
   }
-  ASSIGN_OR_RETURN(const Identity etcd_authority, create_authority(valid_day_count));
-  return write_identity(directory + "/coordinator/etcd", etcd_authority);
+  return create_etcd_authority(directory, valid_day_count);
+}
+
+Status create_etcd_authority(const std::string& directory, int valid_day_count) {
+  ASSIGN_OR_RETURN(const Identity authority, create_authority(valid_day_count));
+  return write_identity(directory + "/coordinator/etcd", authority);
 }
 
 Status issue_etcd_credentials(const std::string& coordinator_directory,

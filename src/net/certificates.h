@@ -18,6 +18,9 @@ constexpr int kDefaultValidDayCount = 1825;
 Status create_cluster_credentials(const std::string& directory, int valid_day_count,
                                   const std::vector<std::string>& dashboard_hosts = {});
 
+// Creates only coordinator/etcd/, for a cluster whose other connections have no TLS.
+Status create_etcd_authority(const std::string& directory, int valid_day_count);
+
 // Writes to output_directory the credentials of an etcd member that is reached as any of hosts,
 // signed by the etcd authority in coordinator_directory. etcd verifies its peers' host names,
 // which are unknown when the cluster's credentials are created.

@@ -98,7 +98,9 @@ Status start_cluster(LaunchOptions launch, TrainState& state) {
   // Credentials last for one command.
   const std::string directory = get_credentials_parent_directory(launch);
   RETURN_IF_ERROR(base::get_posix_file_system().remove_path(directory));
-  RETURN_IF_ERROR(net::create_cluster_credentials(directory, net::kDefaultValidDayCount));
+  RETURN_IF_ERROR(launch.uses_tls
+                      ? net::create_cluster_credentials(directory, net::kDefaultValidDayCount)
+                      : net::create_etcd_authority(directory, net::kDefaultValidDayCount));
   ASSIGN_OR_RETURN(state.cluster, LocalCluster::start(launch, state.output_lock));
   return {};
 }
