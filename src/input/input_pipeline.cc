@@ -242,7 +242,11 @@ class InputPipeline::State : public std::enable_shared_from_this<State> {
 
     if (units.end < stream->units.end) units_.divide_stream(*stream, units.end);
     stream->memory.set_size(traits.estimate_source_size(units));
-    if (needs_buffer) stream->buffer = buffers_.make_buffer(traits, split, units);
+    if (needs_buffer) {
+      stream->buffer = buffers_.make_buffer(traits, split, units);
+      if (tasks_.empty() && ready_units_.empty() && !traits.input.is_shuffled())
+        stream->buffer->buffer->mark_awaited();
+    }
     const data::RangeScanOptions options = {
         .buffer = stream->buffer ? stream->buffer->buffer : nullptr,
         .thread_count = static_cast<int>(scan_thread_count)};

@@ -28,6 +28,7 @@ struct RangeRequest::Transfer {
   const uint64_t offset;
   const size_t size;
   const std::chrono::milliseconds retry_timeout;
+  const bool is_urgent;
   std::stop_source stop_source = {};
   std::unique_ptr<char[]> bytes = nullptr;  // Allocated with the first part.
   size_t started_size = 0;
@@ -68,7 +69,11 @@ class TransferPool {
 
   void queue_transfer(uint64_t rank, const std::shared_ptr<Transfer>& transfer) {
     const std::lock_guard lock(mutex_);
-    queue_.emplace(rank, Demand{transfer, transfer->size});
+    if (transfer->is_urgent) {
+      waits_.push_back({transfer, transfer->size});
+    } else {
+      queue_.emplace(rank, Demand{transfer, transfer->size});
+    }
     start_parts();
   }
 
@@ -111,6 +116,11 @@ class TransferPool {
   // Requires mutex_.
   void start_parts() {
     while (const std::shared_ptr<Transfer> transfer = choose_transfer()) {
+      // Requests share the link equally, so further ones would delay the urgent ones.
+      if (urgent_count_ > 0 && !transfer->is_urgent &&
+          active_count_ >= TransferWindow::kMinRequestCount) {
+        break;
+      }
       if (active_count_ == max_active_count_ ||
           !window_.allows_request(active_count_, active_size_)) {
         if (window_.has_max_size()) break;
@@ -124,6 +134,7 @@ class TransferPool {
       transfer->started_size += size;
       transfer->missing_part_begins.insert(begin);
       ++active_count_;
+      urgent_count_ += transfer->is_urgent;
       active_size_ += size;
       threads_.submit([this, transfer, begin, size] { fetch_part(*transfer, begin, size); });
     }
@@ -156,6 +167,7 @@ class TransferPool {
     }
     transfer.part_finished.notify_all();
     --active_count_;
+    urgent_count_ -= transfer.is_urgent;
     active_size_ -= size;
     start_parts();
   }
@@ -168,6 +180,7 @@ class TransferPool {
   std::multimap<uint64_t, Demand> queue_;  // By rank.
   std::deque<Demand> waits_;               // Of readers, oldest first.
   uint64_t active_count_ = 0;
+  uint64_t urgent_count_ = 0;  // Included in active_count_.
   uint64_t active_size_ = 0;
   base::BackgroundThreads threads_;
 };
@@ -175,8 +188,8 @@ class TransferPool {
 }  // namespace
 
 RangeRequest::RangeRequest(FileInfo file, uint64_t offset, size_t size,
-                           std::chrono::milliseconds retry_timeout, uint64_t rank)
-    : transfer_(new Transfer{std::move(file), offset, size, retry_timeout}) {
+                           std::chrono::milliseconds retry_timeout, uint64_t rank, bool is_urgent)
+    : transfer_(new Transfer{std::move(file), offset, size, retry_timeout, is_urgent}) {
   get_process_local<TransferPool>().queue_transfer(rank, transfer_);
 }
 

@@ -14,9 +14,10 @@ namespace spotps::object_store {
 class RangeRequest {
  public:
   // Queues the request on the process's thread pool. That starts the parts for which a reader waits
-  // first, and then those of the lowest rank. Requires that libcurl is loaded, and a positive size.
+  // first, and then those of the lowest rank. An urgent request counts as waited for, and few
+  // others start while it runs. Requires that libcurl is loaded, and a positive size.
   RangeRequest(FileInfo file, uint64_t offset, size_t size, std::chrono::milliseconds retry_timeout,
-               uint64_t rank);
+               uint64_t rank, bool is_urgent = false);
   RangeRequest(const RangeRequest&) = delete;
   RangeRequest& operator=(const RangeRequest&) = delete;
   ~RangeRequest() { cancel_transfer(); }

@@ -20,6 +20,11 @@ constexpr uint64_t kMaxRequestSize = TransferWindow::kMaxRequestSize;
 // A reader starts by taking up to this much of each range, such as a dictionary and a page.
 constexpr uint64_t kFirstReadSize = 2 << 20;
 constexpr size_t kCopySize = 256 << 10;  // Fits the L2 cache.
+// The prefixes of an awaited buffer's ranges. The first usually holds a Parquet column's dictionary
+// and first pages, and the second lasts until the rest has arrived.
+constexpr double kUrgentFraction = 0.15;
+constexpr double kEarlyFraction = 0.4;
+constexpr uint64_t kMinPrefixSize = 128 << 10;
 
 std::vector<ByteRange> merge_ranges(std::vector<ByteRange> ranges) {
   std::ranges::sort(ranges, {}, &ByteRange::begin);
@@ -57,6 +62,20 @@ std::vector<ByteRange> plan_requests(std::vector<ByteRange> ranges, uint64_t cap
   requests.reserve(requests_by_progress.size());
   for (const auto& [progress, range] : requests_by_progress) requests.push_back(range);
   return requests;
+}
+
+// Returns whether separate requests for the start of each range are worth their cost.
+bool has_long_ranges(const std::vector<ByteRange>& ranges) {
+  uint64_t total_size = 0;
+  for (const auto [begin, end] : ranges) total_size += std::max(end, begin) - begin;
+  return ranges.size() > 1 &&
+         total_size >= std::max(2 * kMaxRequestSize, 4 * kMinPrefixSize * ranges.size());
+}
+
+ByteRange get_prefix(ByteRange range, double fraction) {
+  const uint64_t size = std::max(range.end, range.begin) - range.begin;
+  return {range.begin,
+          range.begin + std::min(std::max<uint64_t>(fraction * size, kMinPrefixSize), size)};
 }
 
 struct SharedBufferReference {
@@ -140,9 +159,16 @@ void ReadBuffer::cancel_reads() {
 }
 
 void ReadBuffer::queue_ranges(const Source& source, std::vector<ByteRange> ranges) {
-  ranges = plan_requests(std::move(ranges), capacity_);
+  const std::vector<ByteRange> requests = plan_requests(ranges, capacity_);
   const std::lock_guard lock(mutex_);
-  for (const ByteRange& range : ranges) cover_range(source, range);
+  if (has_long_ranges(ranges) && std::exchange(is_awaited_, false)) {
+    for (const ByteRange& range : ranges) {
+      for (Block* block : cover_range(source, get_prefix(range, kUrgentFraction)))
+        block->is_urgent = true;
+    }
+    for (const ByteRange& range : ranges) cover_range(source, get_prefix(range, kEarlyFraction));
+  }
+  for (const ByteRange& range : requests) cover_range(source, range);
   start_queued_requests();
 }
 
@@ -197,7 +223,7 @@ std::vector<ReadBuffer::Block*> ReadBuffer::cover_range(const Source& source, By
 void ReadBuffer::start_request(Block& block, const Source& source) {
   block.request = std::make_shared<RangeRequest>(
       source.get_file(), block.range.begin, block.range.end - block.range.begin,
-      retry_timeout_.value_or(get_outage_timeout()), rank_);
+      retry_timeout_.value_or(get_outage_timeout()), rank_, block.is_urgent);
 }
 
 void ReadBuffer::start_queued_requests() {

@@ -33,6 +33,10 @@ class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
 
   uint64_t get_prefetch_capacity() const { return capacity_ / 2; }
 
+  // Has the first large prefetch request the start of each of its ranges before the rest of any. A
+  // reader of all ranges then begins sooner, at the cost of two more requests for each range.
+  void mark_awaited() { is_awaited_ = true; }
+
   // Returns whether any request is unfinished.
   bool is_fetching();
 
@@ -55,6 +59,7 @@ class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
     std::shared_ptr<RangeRequest> request;  // Null in queued_blocks_.
     BlockList* list;
     std::list<Key>::iterator list_position;
+    bool is_urgent = false;
   };
 
   void queue_ranges(const Source& source, std::vector<ByteRange> ranges);
@@ -80,6 +85,7 @@ class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
   BlockList unread_blocks_;
   BlockList read_blocks_;  // Only these are evicted.
   bool is_cancelled_ = false;
+  bool is_awaited_ = false;
 };
 
 }  // namespace spotps::object_store
