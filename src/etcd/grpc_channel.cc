@@ -143,9 +143,9 @@ class Http2Channel final : public GrpcChannel {
 
   void set_stop_token(std::stop_token stop_token) { socket_.set_stop_token(std::move(stop_token)); }
 
-  // Returns whether the last call has succeeded within kReusePeriod.
+  // Returns whether the last call got its reply within kReusePeriod.
   bool is_reusable() const {
-    return call_.status_code == "0" && call_.is_finished &&
+    return !call_.status_code.empty() && call_.is_finished &&
            std::chrono::steady_clock::now() < reply_time_ + kReusePeriod;
   }
 

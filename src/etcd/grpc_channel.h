@@ -20,7 +20,7 @@ struct GrpcSecurity {
 class GrpcChannel {
  public:
   // A stop request ends every wait of the channel, as a timeout does. With TLS, the result may be
-  // the connection of a destroyed channel whose last call has just succeeded.
+  // the connection of a destroyed channel that has just received a reply.
   static Result<std::unique_ptr<GrpcChannel>> connect(const std::string& address,
                                                       const GrpcSecurity& security,
                                                       base::Duration timeout,
