@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kMaxRateInterval = std::chrono::minutes(1);
 constexpr size_t kMaxListingBodySize = 16 << 20;
+constexpr size_t kMaxSingleReadSize = 1 << 20;  // Holds the manifest of a model of over 100 GB.
 
 Status make_read_error(const std::string& url, const Status& error) {
   return make_error(error.code(), "cannot read {}: {}", redact_location(url), error.message());
@@ -339,6 +340,24 @@ Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy&
     return make_object_error(url, response, retry);
   }
   return FileInfo{url, *size, get_version(response)};
+}
+
+Result<std::string> read_remote_file(const std::string& url, const RetryPolicy& retry) {
+  std::string contents(kMaxSingleReadSize, '\0');
+  ASSIGN_OR_RETURN(const HttpResponse response,
+                   RangeClient(url, retry).fetch_range(0, contents, ""));
+  if (response.status_code / 100 != 2 && response.status_code != 416) {
+    return make_object_error(url, response, retry);
+  }
+  const size_t size = response.destination_size;
+  if (response.status_code == 206 && size > 0 && response.body.empty() &&
+      response.get_header("content-range") == fmt::format("bytes 0-{}/{}", size - 1, size)) {
+    return contents.substr(0, size);
+  }
+  ASSIGN_OR_RETURN(const FileInfo file, describe_remote_file(url, retry));
+  contents.resize(file.byte_count);
+  RETURN_IF_ERROR(open_remote_file(file, retry)->read_at(0, contents));
+  return contents;
 }
 
 std::unique_ptr<ByteSource> open_remote_file(const FileInfo& file, const RetryPolicy& retry) {

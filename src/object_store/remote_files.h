@@ -14,6 +14,10 @@ Result<std::vector<FileInfo>> list_s3_prefix(const std::string& prefix, const Re
 // url is that of an HTTP file or an S3 object.
 Result<FileInfo> describe_remote_file(const std::string& url, const RetryPolicy& retry);
 
+// Takes one request for a small file. Returns kFailedPrecondition if the file is replaced between
+// two requests.
+Result<std::string> read_remote_file(const std::string& url, const RetryPolicy& retry);
+
 // Performs no I/O. A read of any size is one request, whose body goes directly to the caller's
 // buffer. A truncated, stalled or slow response is resumed from its offset. An empty file.version
 // accepts any version.

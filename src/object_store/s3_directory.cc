@@ -304,10 +304,7 @@ class S3Directory final : public Directory {
 
  private:
   Result<std::string> read_unchanged_file(const std::string& name) override {
-    ASSIGN_OR_RETURN(const FileInfo file, describe_remote_file(locate_file(name), retry_));
-    std::string contents(file.byte_count, '\0');
-    RETURN_IF_ERROR(open_remote_file(file, retry_)->read_at(0, contents));
-    return contents;
+    return read_remote_file(locate_file(name), retry_);
   }
 
   // Probes each bucket once in a process.

@@ -161,7 +161,8 @@ class BucketOutput final : public JobOutput {
     // report.json shows which job owns both files, so it is read last and written first.
     ASSIGN_OR_RETURN(const auto history_version, find_version(kCommitHistoryName));
     ASSIGN_OR_RETURN(const auto report_version, find_version(kReportName));
-    ASSIGN_OR_RETURN(const auto previous_report, read_optional_file(kReportName));
+    ASSIGN_OR_RETURN(const auto previous_report,
+                     report_version ? read_optional_file(kReportName) : report_version);
     ASSIGN_OR_RETURN(const bool is_published, has_model());
     if (is_published) return {};
     bool is_stored = false;
