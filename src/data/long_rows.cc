@@ -68,12 +68,7 @@ Result<std::vector<StoredRange>> list_file_ranges(const pb::Manifest& manifest, 
 Result<std::vector<StoredRange>> list_stored_ranges(const pb::Manifest& manifest) {
   const std::vector<int> file_indexes = select_files(manifest);
   // The readers' memory allows few threads, each of which would wait for two round trips per file.
-  for (const int index : file_indexes) {
-    const pb::InputFile& file = manifest.files(index);
-    if (!object_store::is_url(file.location())) continue;
-    if (const auto source = open_input_file(file); source.ok())
-      prefetch_file_header(file, **source);
-  }
+  LongRows::prefetch_footers(manifest);
   std::vector<StoredRange> ranges;
   const auto list_file = [&](uint64_t index, int) -> Result<base::Completion> {
     const uint64_t offset = get_file_range(manifest, file_indexes[index]).begin;
@@ -124,6 +119,15 @@ std::vector<Candidate> list_candidates(const std::vector<StoredRange>& ranges,
 }
 
 }  // namespace
+
+void LongRows::prefetch_footers(const pb::Manifest& manifest) {
+  for (const int index : select_files(manifest)) {
+    const pb::InputFile& file = manifest.files(index);
+    if (!object_store::is_url(file.location())) continue;
+    if (const auto source = open_input_file(file); source.ok())
+      prefetch_file_header(file, **source);
+  }
+}
 
 Result<LongRows> LongRows::scan(const pb::Manifest& manifest, uint64_t unit_length) {
   const base::StepTimer timer("searching for long rows");

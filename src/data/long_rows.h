@@ -24,6 +24,9 @@ class LongRows {
   // unavailable, and skips any other range that it cannot read.
   static Result<LongRows> scan(const pb::Manifest& manifest, uint64_t unit_length);
 
+  // Starts the requests that scan would wait for, into the shared ReadBuffer.
+  static void prefetch_footers(const pb::Manifest& manifest);
+
   // Returns the largest counts in any `length` consecutive positions.
   RangeLoad find_max_load(uint64_t length) const;
 

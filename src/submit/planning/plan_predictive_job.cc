@@ -6,6 +6,7 @@
 #include <future>
 #include <set>
 
+#include "data/long_rows.h"
 #include "data/parallel_scan.h"
 #include "data/sample_ranges.h"
 #include "models/model.h"
@@ -182,6 +183,7 @@ Status plan_predictive_job(const JobOptions& options, const std::string& scratch
     }
   }
   ASSIGN_OR_RETURN(SampledRows sample, sample_rows(workload.manifest(), sample_options));
+  data::LongRows::prefetch_footers(workload.manifest());  // They arrive during the search.
   plan_value_ranges(options, sample, workload, spec);
   const float max_copy_weight =
       may_split_rows ? split_aggregated_rows(options, workload, sample) : 0;

@@ -477,11 +477,13 @@ class Search {
   size_t trained_feature_count_ = 0;
 };
 
-// A sample of ratings has whole users, and the extrapolation assumes AdaGrad.
+// A sample of ratings has whole users, and the extrapolation assumes AdaGrad. The plan of dcn does
+// not use the rate.
 bool extrapolates_rate(const JobOptions& options, const pb::Workload& workload,
                        const SampledRows& sample) {
   constexpr double kMinSizeRatio = 1.5;
-  return !options.learning_rate && options.optimizer != "sgd" && sample.input_row_count > 0 &&
+  return !options.learning_rate && options.optimizer != "sgd" && options.model != "dcn" &&
+         sample.input_row_count > 0 &&
          !models::get_model(workload.model().kind()).has_real_labels() &&
          workload.manifest().estimated_row_count() > kMinSizeRatio * sample.input_row_count;
 }
