@@ -169,6 +169,31 @@ def test_the_parts_of_a_row_group_share_bytes_and_page_locations(
         count_keys([(user % 2, user) for user in users]).values())
 
 
+def test_the_first_commit_does_not_wait_for_the_whole_row_group(
+        server, start_job, write_files, tmp_path):  # noqa: F811
+    values = [row % 2 for row in range(1_000_000)]
+    write_files((tmp_path / "table", dict.fromkeys(["label", "user", "item", "site"], values),
+                 {"use_dictionary": False, "compression": "none", "data_page_size": 32 << 10}))
+    contents = (tmp_path / "table").read_bytes()
+    server.put_object("/bucket/clicks", contents)
+    train = start_job()
+    delayed_offset = len(contents) * 19 // 40  # In the last pages of the second column.
+    has_committed = threading.Event()
+
+    def delay_request(request):
+        first, last = map(int, request.headers["Range"].removeprefix("bytes=").split("-"))
+        if first <= delayed_offset <= last:
+            has_committed.wait()
+    server.select_request_fault = delay_request
+    train.start_workers(1)
+    try:
+        train.wait_for_status(lambda status: status["committed_unit_count"] > 0)
+    finally:
+        has_committed.set()
+    train.wait_for_success()
+    assert train.read_report()["example_count"] == len(values)
+
+
 def test_shuffled_text_needs_few_requests_of_a_throttled_store(server, start_job):
     text, rows = make_libsvm_text(150_000)
     server.put_object("/bucket/clicks", text)
