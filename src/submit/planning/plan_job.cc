@@ -1,6 +1,7 @@
 #include "submit/planning/plan_job.h"
 
 #include <algorithm>
+#include <future>
 
 #include "base/random.h"
 #include "data/features/label_columns.h"
@@ -61,6 +62,26 @@ Status add_integer_dense_table(const pb::IntegerFormula& formula, pb::JobSpec& s
   return {};
 }
 
+// Does not change workload.manifest.
+Status plan_training(const JobOptions& options, const std::string& scratch_directory,
+                     pb::Workload& workload, pb::JobSpec& spec) {
+  const models::Model& model = models::get_model(workload.model().kind());
+  if (!model.is_predictive()) {
+    return plan_units(options, options.epoch_count.value_or(1),
+                      options.order.value_or(RowOrder::kTime), workload, spec);
+  }
+  if (model.has_network()) return plan_network_job(options, scratch_directory, workload, spec);
+  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec, nullptr,
+                                      /*may_split_rows=*/true));
+  // Shards set the order of a push's keys, and so its rounding. A sequential job must give the same
+  // model on any fleet, and needs more shards only to hold a large --init-model.
+  if (spec.partition_count() == 1 && !options.shard_count) {
+    spec.set_shard_count(
+        std::max(kMinShardCount, options.initial_model ? options.initial_model->shard_count : 0));
+  }
+  return {};
+}
+
 Status plan_input(const JobOptions& options, const std::string& scratch_directory,
                   pb::Workload& workload, pb::JobSpec& spec) {
   const models::Model& model = models::get_model(workload.model().kind());
@@ -77,21 +98,14 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
         "or train a model for each label and pass the others as --ignore-columns",
         options.model, data::join_label_columns(schema));
   }
-  RETURN_IF_ERROR(data::add_fingerprints(*workload.mutable_manifest()));
-  if (!model.is_predictive()) {
-    return plan_units(options, options.epoch_count.value_or(1),
-                      options.order.value_or(RowOrder::kTime), workload, spec);
-  }
-  if (model.has_network()) return plan_network_job(options, scratch_directory, workload, spec);
-  RETURN_IF_ERROR(plan_predictive_job(options, scratch_directory, workload, spec, nullptr,
-                                      /*may_split_rows=*/true));
-  // Shards set the order of a push's keys, and so its rounding. A sequential job must give the same
-  // model on any fleet, and needs more shards only to hold a large --init-model.
-  if (spec.partition_count() == 1 && !options.shard_count) {
-    spec.set_shard_count(
-        std::max(kMinShardCount, options.initial_model ? options.initial_model->shard_count : 0));
-  }
-  return {};
+  // Hashing all local input takes about as long as the search, which leaves most cores idle.
+  pb::Manifest hashed_manifest = workload.manifest();
+  std::future<Status> hashing =
+      std::async(std::launch::async, data::add_fingerprints, std::ref(hashed_manifest));
+  const Status status = plan_training(options, scratch_directory, workload, spec);
+  RETURN_IF_ERROR(hashing.get());
+  workload.mutable_manifest()->Swap(&hashed_manifest);
+  return status;
 }
 
 }  // namespace
@@ -120,7 +134,7 @@ pb::JobSpec make_base_spec(const JobOptions& options) {
 
 void plan_shards(const JobOptions& options, pb::JobSpec& spec) {
   spec.set_server_count(options.server_count);
-  // The shards of a sequential job set its rounding; see plan_input.
+  // The shards of a sequential job set its rounding; see plan_training.
   if (options.shard_count || spec.partition_count() == 1) return;
   spec.set_shard_count(choose_shard_count(options.server_count));
 }
