@@ -115,7 +115,7 @@ class ReadBuffer::Source final : public ByteSource {
 
   void prefetch_ranges(std::vector<ByteRange> ranges) override {
     for (ByteRange& range : ranges) range.end = std::min(range.end, file_.byte_count);
-    buffer_->queue_ranges(*this, std::move(ranges));
+    buffer_->queue_ranges(*this, ranges);
   }
 
   uint64_t get_prefetch_capacity() const override { return buffer_->get_prefetch_capacity(); }
@@ -158,7 +158,7 @@ void ReadBuffer::cancel_reads() {
   }
 }
 
-void ReadBuffer::queue_ranges(const Source& source, std::vector<ByteRange> ranges) {
+void ReadBuffer::queue_ranges(const Source& source, const std::vector<ByteRange>& ranges) {
   const std::vector<ByteRange> requests = plan_requests(ranges, capacity_);
   const std::lock_guard lock(mutex_);
   if (has_long_ranges(ranges) && std::exchange(is_awaited_, false)) {

@@ -62,7 +62,7 @@ class ReadBuffer : public std::enable_shared_from_this<ReadBuffer> {
     bool is_urgent = false;
   };
 
-  void queue_ranges(const Source& source, std::vector<ByteRange> ranges);
+  void queue_ranges(const Source& source, const std::vector<ByteRange>& ranges);
   Result<std::vector<std::shared_ptr<RangeRequest>>> acquire_requests(const Source& source,
                                                                       ByteRange range);
   void close_source(const Source& source);

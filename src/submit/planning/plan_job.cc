@@ -102,7 +102,7 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
   pb::Manifest hashed_manifest = workload.manifest();
   std::future<Status> hashing =
       std::async(std::launch::async, data::add_fingerprints, std::ref(hashed_manifest));
-  const Status status = plan_training(options, scratch_directory, workload, spec);
+  Status status = plan_training(options, scratch_directory, workload, spec);
   RETURN_IF_ERROR(hashing.get());
   workload.mutable_manifest()->Swap(&hashed_manifest);
   return status;
