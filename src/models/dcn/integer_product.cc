@@ -42,8 +42,14 @@ void compute_rows(Tile<Format, kLayout> tile, size_t first_row, const char*& lat
   using Left = LeftBlock<Format, kLayout>;
   constexpr size_t kLaneCount = Format::kLaneCount;
   constexpr size_t kUnrolledGroupCount = 4;
+  constexpr size_t kPartCount = kVectorCount * Format::kSumsPerWord;
   tile.product += first_row * tile.stride;
-  for (size_t depth = 0; depth < tile.depth; depth += Format::kDepth, ++tile.left, ++tile.right) {
+  Floats<kLaneCount> totals[kRegisterRowCount][kPartCount];
+#pragma GCC unroll 16
+  for (size_t index = 0; index < kRegisterRowCount * kPartCount; ++index)
+    totals[index / kPartCount][index % kPartCount] = Floats<kLaneCount>{};
+  size_t depth = 0;
+  do {
     Words<kLaneCount> sums[kRegisterRowCount][kVectorCount];
 #pragma GCC unroll 16
     for (auto& row_sums : sums) {
@@ -89,37 +95,33 @@ void compute_rows(Tile<Format, kLayout> tile, size_t first_row, const char*& lat
                        depth / Format::kDepth * kPartWidth + column);
     }
 
-    const auto store_sums = [&](auto mode) {
-      Floats<kLaneCount> scales[kVectorCount * Format::kSumsPerWord];
 #pragma GCC unroll 4
-      for (size_t part = 0; part < kVectorCount * Format::kSumsPerWord; ++part)
-        std::memcpy(&scales[part], &tile.right->scales[part * kLaneCount], sizeof(scales[part]));
-#pragma GCC unroll 16
+    for (size_t part = 0; part < kPartCount; ++part) {
+      Floats<kLaneCount> scales;
+      std::memcpy(&scales, &tile.right->scales[part * kLaneCount], sizeof(scales));
+#pragma GCC unroll 4
       for (size_t row = 0; row < kRegisterRowCount; ++row) {
-        const float row_scale = tile.left->scales[first_row + row];
-#pragma GCC unroll 4
-        for (size_t part = 0; part < kVectorCount * Format::kSumsPerWord; ++part) {
-          Words<kLaneCount> words = sums[row][part % kVectorCount];
-          if constexpr (Format::kSumsPerWord == 2)
-            words = part < kVectorCount ? words << 16 : words & 0xffff0000;
-          Floats<kLaneCount> values =
-              __builtin_convertvector(reinterpret_cast<Integers<kLaneCount>>(words),
-                                      Floats<kLaneCount>) *
-              scales[part] * row_scale;
-          float* const target = tile.product + row * tile.stride + part * kLaneCount;
-          if constexpr (mode == ProductMode::kAdd) {
-            Floats<kLaneCount> previous_values;
-            std::memcpy(&previous_values, target, sizeof(previous_values));
-            values += previous_values;
-          }
-          std::memcpy(target, &values, sizeof(values));
-        }
+        Words<kLaneCount> words = sums[row][part % kVectorCount];
+        if constexpr (Format::kSumsPerWord == 2)
+          words = part < kVectorCount ? words << 16 : words & 0xffff0000;
+        totals[row][part] += __builtin_convertvector(reinterpret_cast<Integers<kLaneCount>>(words),
+                                                     Floats<kLaneCount>) *
+                             scales * tile.left->scales[first_row + row];
       }
-    };
-    if (std::exchange(tile.mode, ProductMode::kAdd) == ProductMode::kAdd) {
-      store_sums(std::integral_constant<ProductMode, ProductMode::kAdd>());
-    } else {
-      store_sums(std::integral_constant<ProductMode, ProductMode::kAssign>());
+    }
+    ++tile.left;
+    ++tile.right;
+    depth += Format::kDepth;
+  } while (Format::kDepth < kChunkDepth && depth < tile.depth);
+#pragma GCC unroll 4
+  for (size_t row = 0; row < kRegisterRowCount; ++row) {
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kPartCount; ++part) {
+      float* const target = tile.product + row * tile.stride + part * kLaneCount;
+      Floats<kLaneCount> values = {};
+      if (tile.mode == ProductMode::kAdd) std::memcpy(&values, target, sizeof(values));
+      values += totals[row][part];
+      std::memcpy(target, &values, sizeof(values));
     }
   }
 }

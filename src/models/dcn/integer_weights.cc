@@ -28,6 +28,8 @@ class IntegerProducts final : public LayerProducts<float> {
     append_right_blocks(inputs, deferred_rows_[index].inputs);
   }
 
+  bool copies_inputs() const override { return true; }
+
   void backpropagate_layer(size_t index, MatrixView<float> /*inputs*/,
                            MatrixView<float> output_gradients, float* parameter_gradients,
                            float* input_gradients, ProductMode input_mode) override {

@@ -21,8 +21,11 @@ class LayerProducts {
 
   virtual void apply_layer(size_t index, MatrixView<Element> inputs, float* outputs) = 0;
 
-  // Follows apply_layer with the same inputs. The weights' gradients are added to
-  // parameter_gradients now, or by a later call with the same array.
+  // Returns whether apply_layer copies what backpropagate_layer needs of the inputs.
+  virtual bool copies_inputs() const { return false; }
+
+  // Follows apply_layer, with the same inputs unless they were copied. The weights' gradients are
+  // added to parameter_gradients now, or by a later call with the same array.
   virtual void backpropagate_layer(size_t index, MatrixView<Element> inputs,
                                    MatrixView<Element> output_gradients, float* parameter_gradients,
                                    float* input_gradients, ProductMode input_mode) = 0;

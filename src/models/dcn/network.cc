@@ -16,7 +16,17 @@ Network<Element>::Network(const Shape& shape, const NetworkWeights<Element>& wei
 }
 
 template <typename Element>
-std::span<const float> Network<Element>::compute_logits(std::span<const float> inputs) {
+const float* Network<Element>::apply_layer(size_t index, Element* target) {
+  float* outputs = products_.data();
+  if constexpr (std::is_same_v<Element, float>) outputs = target;
+  layer_products_->apply_layer(index, get_inputs(index), outputs);
+  return outputs;
+}
+
+template <typename Element>
+std::span<const float> Network<Element>::compute_logits(std::span<const float> inputs,
+                                                        bool keeps_inputs) {
+  keeps_states_ = keeps_inputs || !layer_products_->copies_inputs();
   const size_t width = shape_.input_width;
   row_count_ = inputs.size() / width;
   products_.reset(row_count_ * max_width_);
@@ -30,14 +40,14 @@ std::span<const float> Network<Element>::compute_logits(std::span<const float> i
 
   convert_values(inputs.data(), inputs.size(), layer_inputs_[0].data());
   for (size_t index = 0; index < shape_.get_first_mlp_index(); index += 2) {
-    apply_layer(index);
-    convert_values(products, layer_inputs_[index + 1].size(), layer_inputs_[index + 1].data());
-    apply_layer(index + 1);
+    Element* const projections = layer_inputs_[index + 1].data();
+    convert_values(apply_layer(index, projections), layer_inputs_[index + 1].size(), projections);
     gates_[index / 2].reset(inputs.size());
     visit_elements(row_count_, width,
-                   [products, biases = get_biases(index + 1), gates = gates_[index / 2].data(),
-                    embeddings = layer_inputs_[0].data(), states = layer_inputs_[index].data(),
-                    outputs = layer_inputs_[index + 2].data()](size_t offset, size_t column) {
+                   [products = apply_layer(index + 1, gates_[index / 2].data()),
+                    biases = get_biases(index + 1), gates = gates_[index / 2].data(),
+                    embeddings = layer_inputs_[0].data(), states = find_inputs(index),
+                    outputs = find_inputs(index + 2)](size_t offset, size_t column) {
                      const float gate = products[offset] + load_value(biases[column]);
                      store_value(gate, gates[offset]);
                      store_value(load_value(embeddings[offset]) * gate + load_value(states[offset]),
@@ -46,15 +56,15 @@ std::span<const float> Network<Element>::compute_logits(std::span<const float> i
   }
   const size_t last_index = shape_.layers.size() - 1;
   for (size_t index = shape_.get_first_mlp_index(); index < last_index; ++index) {
-    apply_layer(index);
-    visit_elements(row_count_, shape_.layers[index].output_count,
-                   [products, biases = get_biases(index),
-                    outputs = layer_inputs_[index + 1].data()](size_t offset, size_t column) {
-                     store_value(std::max(products[offset] + load_value(biases[column]), 0.0F),
-                                 outputs[offset]);
-                   });
+    visit_elements(
+        row_count_, shape_.layers[index].output_count,
+        [products = apply_layer(index, layer_inputs_[index + 1].data()), biases = get_biases(index),
+         outputs = layer_inputs_[index + 1].data()](size_t offset, size_t column) {
+          store_value(std::max(products[offset] + load_value(biases[column]), 0.0F),
+                      outputs[offset]);
+        });
   }
-  apply_layer(last_index);
+  layer_products_->apply_layer(last_index, get_inputs(last_index), products);
   const size_t label_count = shape_.get_label_count();
   for (size_t label = 0; label < label_count; ++label) {
     const float offset = load_value(get_biases(last_index)[label]) + shape_.logit_offsets[label] +

@@ -11,7 +11,7 @@
 namespace spotps::models::dcn {
 namespace {
 
-constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kPrefetchDistance = 32;
 constexpr size_t kUsualDimension = 16;
 alignas(base::kCacheLineBytes) constexpr float kZeros[kMaxEmbeddingDimension] = {};
 

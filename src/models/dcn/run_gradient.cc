@@ -22,14 +22,16 @@ class BatchGradient {
   double add_gradient(const Run& run, size_t first_row, size_t row_count,
                       RunValues<const float> model, EmbeddingGradients embedding_gradients,
                       std::span<float> parameter_gradients, std::span<float> run_logits,
-                      float centering_fraction) {
+                      GradientOptions options) {
+    const bool is_sampled = options.sample != nullptr && first_row < options.sample->row_count;
     const FeatureRows rows = run.get_rows(first_row, row_count);
     const size_t padded_row_count = base::round_up(row_count, row_multiple_);
     inputs_.reset(padded_row_count * shape_.input_width);
     const std::span inputs(inputs_.data(), inputs_.size());
     pool_embeddings(shape_, rows, model.embeddings.data(), inputs);
     fill_empty_fields(shape_, model.parameters, row_count, inputs);
-    const std::span<const float> logits = network_.compute_logits(inputs);
+    const std::span<const float> logits =
+        network_.compute_logits(inputs, /*keeps_inputs=*/is_sampled);
     const size_t label_count = shape_.get_label_count();
     const std::span<const float> labels = run.get_all_labels();
     SPOTPS_CHECK(labels.size() == run_logits.size());
@@ -51,11 +53,17 @@ class BatchGradient {
     }
     network_.backpropagate(logit_gradients_, parameter_gradients, inputs);
     center_input_gradients(shape_, std::span(run.weights).subspan(first_row, row_count),
-                           centering_fraction, inputs);
+                           options.centering_fraction, inputs);
     add_embedding_gradients(shape_, rows, inputs, embedding_gradients);
+    if (is_sampled) copy_sample_rows(first_row, *options.sample);
     return loss_sum;
   }
 
+  void flush_gradients(std::span<float> parameter_gradients) {
+    network_.flush_gradients(parameter_gradients);
+  }
+
+ private:
   // Copies those rows of the last batch that are in sample.
   void copy_sample_rows(size_t first_row, RunSample& sample) const {
     const size_t row_count =
@@ -71,11 +79,6 @@ class BatchGradient {
     copy_rows(inputs_.data(), shape_.input_width, sample.input_gradients);
   }
 
-  void flush_gradients(std::span<float> parameter_gradients) {
-    network_.flush_gradients(parameter_gradients);
-  }
-
- private:
   const Shape& shape_;
   const size_t row_multiple_;
   Network<Element> network_;
@@ -91,7 +94,6 @@ class ParallelRunGradient final : public RunGradient {
 
   double compute_gradient(const Run& run, RunValues<const float> model, RunValues<float> gradients,
                           base::Parallelism parallelism, GradientOptions options) override {
-    RunSample* const sample = options.sample;
     const size_t batch_size = choose_even_batch_size(run.get_row_count(), parallelism.thread_count);
     const size_t task_count = std::clamp<size_t>(
         (run.get_row_count() + batch_size - 1) / batch_size, 1, parallelism.thread_count);
@@ -112,8 +114,7 @@ class ParallelRunGradient final : public RunGradient {
         task.loss_sum += task.batch.add_gradient(
             run, row, std::min(batch_size, run.get_row_count() - row), model,
             {run.repeated_key_count, sums.embeddings.data(), gradients.embeddings.data()},
-            sums.parameters, logits_, options.centering_fraction);
-        if (sample != nullptr && row < sample->row_count) task.batch.copy_sample_rows(row, *sample);
+            sums.parameters, logits_, options);
       }
       task.batch.flush_gradients(sums.parameters);
     });

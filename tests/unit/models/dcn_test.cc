@@ -317,6 +317,25 @@ TEST_F(DcnTest, SampleHasTheFirstRowsInEachPrecision) {
   }
 }
 
+TEST_F(DcnTest, SampleHasTheInputsOfEveryCrossLayerInEachPrecision) {
+  const Problem problem(make_settings(16, 3, {8}), 700);
+  const auto sample_inputs = [&](const Precision& precision) {
+    Preconditioner preconditioner(problem.shape);
+    RunSample* const sample = preconditioner.start_run(*problem.run).sample;
+    const Gradient gradient(problem, *precision.make_run_gradient(problem.shape), 3,
+                            {.sample = sample});
+    return sample->layer_inputs;
+  };
+  const std::vector<std::vector<float>> expected = sample_inputs(list_precisions()[0]);
+  for (const Precision& precision : list_precisions()) {
+    const std::vector<std::vector<float>> actual = sample_inputs(precision);
+    for (size_t index = 0; index < expected.size(); ++index) {
+      EXPECT_LT(compute_relative_error(actual[index], expected[index]), 0.05)
+          << precision.name << ", layer " << index;
+    }
+  }
+}
+
 // A network without cross layers whose first layer has two blocks, and whose sample is constant.
 class PreconditionerTest : public DcnTest {
  protected:
