@@ -151,11 +151,13 @@ int count_conversion_threads(size_t file_count) {
 
 Status convert_text_stream(const pb::InputFile& file, object_store::ByteSource& source,
                            const TextHeader& header, const InputOptions& options, int thread_count,
-                           const std::string& location, const object_store::RetryPolicy& retry) {
+                           const std::string& location, const std::string& copy_name,
+                           const object_store::RetryPolicy& retry) {
   ASSIGN_OR_RETURN(
       BinaryWriter writer,
       BinaryWriter::create(location, make_stored_schema(options.schema, options.label_type),
                            object_store::redact_location(file.location()), retry));
+  writer.set_copy_name(copy_name);
   RETURN_IF_ERROR(
       StreamConverter(file, header, options, writer).convert_rows(source, thread_count));
   return writer.finish();

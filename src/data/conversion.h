@@ -24,10 +24,10 @@ Result<RowCounts> convert_input(const pb::Manifest& manifest, const std::string&
 int count_conversion_threads(size_t file_count);
 
 // Writes all rows of a text file that must be read sequentially to a binary file at location. Bad
-// rows stay as counts. options.schema must be resolved.
+// rows stay as counts. options.schema must be resolved. The footer stores copy_name.
 Status convert_text_stream(const pb::InputFile& file, object_store::ByteSource& source,
                            const TextHeader& header, const InputOptions& options, int thread_count,
-                           const std::string& location,
+                           const std::string& location, const std::string& copy_name = {},
                            const object_store::RetryPolicy& retry = {});
 
 // Converts a text file that must be read sequentially, and returns the binary file. Its name in

@@ -423,9 +423,14 @@ Result<TableSample> sample_cells(const std::vector<Candidate>& candidates,
 // The files' own escapes replace those that the model has stored.
 void resolve_sampled_quotes(const std::vector<Candidate>& candidates, pb::InputSchema& schema) {
   if (schema.format() != pb::FORMAT_CSV) schema.clear_sampled_quotes();
-  if (schema.sampled_quotes() == pb::QUOTES_UNSET || schema.is_declared()) return;
+  if (schema.sampled_quotes() == pb::QUOTES_UNSET) return;
   std::set<pb::SampledQuotes> quotes;
   for (const Candidate& candidate : candidates) quotes.insert(candidate.header.sampled_quotes);
+  // Declared escapes yield only to a row that is invalid with them.
+  if (schema.is_declared() &&
+      (schema.sampled_quotes() < pb::QUOTES_BACKSLASH || *quotes.rbegin() < pb::QUOTES_BACKSLASH)) {
+    return;
+  }
   if (*quotes.rbegin() < pb::QUOTES_BACKSLASH) quotes.insert(schema.sampled_quotes());
   const bool has_both = quotes.contains(pb::QUOTES_BACKSLASH) && quotes.contains(pb::QUOTES_DOUBLE);
   schema.set_sampled_quotes(has_both ? pb::QUOTES_ENCLOSING : *quotes.rbegin());

@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "data/url_segments.h"
 #include "object_store/content_fingerprint.h"
 #include "object_store/local_files.h"
 #include "object_store/read_buffer.h"
@@ -137,8 +138,12 @@ Result<std::unique_ptr<object_store::ByteSource>> open_input_file(
     char first_byte = 0;
     if (source.ok() && (*source)->read_at(0, {&first_byte, 1}).ok()) return source;
   }
-  if (buffer != nullptr) return buffer->open_source(make_file_info(file));
-  return object_store::ReadBuffer::get_shared_buffer()->open_source(make_file_info(file));
+  const object_store::FileInfo info = make_file_info(file);
+  ASSIGN_OR_RETURN(auto source,
+                   buffer != nullptr
+                       ? buffer->open_source(info)
+                       : object_store::ReadBuffer::get_shared_buffer()->open_source(info));
+  return make_verifying_source(file, std::move(source));
 }
 
 }  // namespace spotps::data

@@ -70,6 +70,13 @@ Result<pb::InputFile> find_seekable_copy(const pb::InputFile& file, const std::s
     return make_error(ErrorCode::kDataLoss, "{} is a copy of \"{}\"; expected {}", location,
                       footer.source_location(), source_location);
   }
+  // Release 0.5.0 stored no name, so only the job's record can vouch for its copies.
+  const bool has_name = !footer.copy_name().empty();
+  if (has_name ? !location.ends_with(footer.copy_name())
+               : file.seekable_copy().location().empty()) {
+    return make_error(ErrorCode::kDataLoss, "{} was written with the name \"{}\"", location,
+                      footer.copy_name());
+  }
   copy.set_format(pb::FORMAT_BINARY);
   copy.set_end_position(get_end_row(footer.pages()));
   return copy;
@@ -90,11 +97,11 @@ Status write_seekable_copies(const pb::Manifest& manifest, const std::vector<int
         ASSIGN_OR_RETURN(const std::optional<OpenFile> file,
                          inspect_manifest_file(manifest, file_index, std::move(source)));
         if (!file || !file->entry.is_compressed()) return {};
-        const std::string location =
-            object_store::join_location(directory, make_seekable_copy_name(manifest, file_index));
+        const std::string name = make_seekable_copy_name(manifest, file_index);
         RETURN_IF_ERROR(convert_text_stream(file->entry, *file->source, file->get_text_header(),
                                             options, count_conversion_threads(file_indexes.size()),
-                                            location, {.stop_token = stop_token}));
+                                            object_store::join_location(directory, name), name,
+                                            {.stop_token = stop_token}));
         spdlog::info("converted {}", file->get_redacted_location());
         return {};
       });

@@ -24,6 +24,8 @@ class BinaryWriter {
   // The schema that finish stores.
   pb::InputSchema& get_schema() { return *footer_.mutable_schema(); }
 
+  void set_copy_name(const std::string& name) { footer_.set_copy_name(name); }
+
   Status finish();
 
  private:

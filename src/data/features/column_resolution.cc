@@ -237,11 +237,26 @@ class ColumnResolver {
     const NameList& names = header.layout.column_names();
     if (names.empty()) return count_labels(schema_) > 1 ? check_label_column(header) : Status();
     if (!names_every_criteo_field(names, schema_)) RETURN_IF_ERROR(name_criteo_fields(header));
+    const bool has_default_label = schema_.label_column().empty();
     if (find_label_candidates(names, schema_).size() > 1) {
       RETURN_IF_ERROR(resolve_label_column(header));
     }
     RETURN_IF_ERROR(validate_label_columns(schema_));
-    return check_label_column(header);
+    RETURN_IF_ERROR(check_label_column(header));
+    if (!has_default_label || options_.label_type == pb::LABEL_IGNORED) return {};
+    return record_default_label(header);
+  }
+
+  // The first header names the label of later files and nights. Requires check_label_column.
+  Status record_default_label(const TableHeader& header) {
+    const std::vector<Column> columns = make_columns(schema_, header.layout);
+    const auto label = std::ranges::find(columns, ColumnType::kLabel, &Column::type);
+    if (label == columns.end()) return {};
+    if (schema_.default_label_column().empty()) schema_.set_default_label_column(label->name);
+    if (may_name_same_label(schema_.default_label_column(), label->name)) return {};
+    return make_header_error(
+        header, fmt::format("the label column {} is missing (--label-column names another)",
+                            quote_text(schema_.default_label_column())));
   }
 
   // The first header with other names than I1-I13 and C1-C26 names the fields by position. Later

@@ -152,7 +152,10 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
   }
   assign_further_labels(schema, table);
   std::vector<Column> columns = table.take_columns();
-  for (Column& column : columns) column.is_scalar = !column.is_list && schema.has_explicit_lists();
+  for (Column& column : columns) {
+    column.is_scalar = !column.is_list && schema.has_explicit_lists();
+    column.refuses_formatted_fractions = column.is_scalar && column.has_numbers;
+  }
   return columns;
 }
 
@@ -273,12 +276,18 @@ std::vector<std::string> find_label_candidates(const NameList& names,
       if (equals_ignoring_case(name, label_name)) candidates.push_back(name);
     }
   };
-  if (schema.label_column().empty()) {
+  if (!get_label_name(schema).empty()) add_matches(get_label_name(schema));
+  if (candidates.empty() && schema.label_column().empty())
     absl::c_for_each(kLabelNames, add_matches);
-  } else {
-    add_matches(schema.label_column());
-  }
   return candidates;
+}
+
+bool may_name_same_label(std::string_view name, std::string_view other_name) {
+  const auto is_generic = [](std::string_view text) {
+    return text.empty() || equals_ignoring_case(text, "label");
+  };
+  return equals_ignoring_case(name, other_name) || is_generic(name) || is_generic(other_name) ||
+         (is_customary_label_name(name) && is_customary_label_name(other_name));
 }
 
 bool is_customary_label_name(std::string_view name) {

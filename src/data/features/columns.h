@@ -46,6 +46,7 @@ struct Column {
   bool has_times = false;
   bool ignores_leading_zeros = false;
   bool has_numbers = false;
+  bool refuses_formatted_fractions = false;  // Such as $1.50, which would be a category.
   bool ignores_partition_zeros = false;
   bool has_large_floats = false;
   bool has_float_texts = false;
@@ -117,5 +118,9 @@ std::vector<std::string> find_label_candidates(const NameList& names,
                                                const pb::InputSchema& schema);
 
 bool is_customary_label_name(std::string_view name);
+
+// Whether two names of a Criteo label that no option names are equal or customary, or either is
+// empty or "label".
+bool may_name_same_label(std::string_view name, std::string_view other_name);
 
 }  // namespace spotps::data

@@ -22,15 +22,18 @@ NameList list_active_fields(const pb::InputSchema& schema) {
   return names;
 }
 
-// A Criteo schema records no name for a label that was found without --label-column.
+// A Criteo schema has no label_column if its label was found without --label-column.
 Status check_label_names(const pb::InputSchema& binary_schema,
                          const pb::InputSchema& expected_schema) {
   const std::string actual = join_label_columns(binary_schema);
   const std::string expected = join_label_columns(expected_schema);
-  if (equals_ignoring_case(actual, expected)) return {};
-  if ((actual.empty() || expected.empty()) &&
-      (expected_schema.format() != pb::FORMAT_CRITEO ||
-       is_customary_label_name(actual.empty() ? expected : actual))) {
+  const std::string& actual_name = actual.empty() ? get_label_name(binary_schema) : actual;
+  const std::string& expected_name = expected.empty() ? get_label_name(expected_schema) : expected;
+  if (equals_ignoring_case(actual_name, expected_name)) return {};
+  const std::string& given_name = actual.empty() ? expected : actual;
+  if ((actual.empty() || expected.empty()) && may_name_same_label(actual_name, expected_name) &&
+      (expected_schema.format() != pb::FORMAT_CRITEO || given_name.empty() ||
+       is_customary_label_name(given_name))) {
     return {};
   }
   const auto describe_label = [](const std::string& name) {
@@ -38,7 +41,7 @@ Status check_label_names(const pb::InputSchema& binary_schema,
   };
   return make_error(ErrorCode::kInvalidArgument,
                     "its label is {}; expected {}, unless --label-column renames it",
-                    describe_label(actual), describe_label(expected));
+                    describe_label(actual_name), describe_label(expected_name));
 }
 
 Status check_weight_name(const pb::InputSchema& binary_schema,
@@ -138,6 +141,8 @@ Status check_converted_roles(const pb::InputSchema& binary_schema,
 void inherit_missing_roles(const pb::InputSchema& expected_schema, pb::InputSchema& schema) {
   // A Criteo or LIBSVM file may lack these names.
   if (schema.label_column().empty()) copy_label_columns(expected_schema, schema);
+  if (!expected_schema.default_label_column().empty())
+    schema.set_default_label_column(expected_schema.default_label_column());
   if (schema.weight_column().empty()) schema.set_weight_column(expected_schema.weight_column());
   schema.set_has_explicit_lists(expected_schema.has_explicit_lists());
   NameSet skipped_names = get_ignored_names(schema);

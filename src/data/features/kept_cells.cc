@@ -3,6 +3,7 @@
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_replace.h>
 
+#include "data/features/cell_text.h"
 #include "data/features/columns.h"
 #include "data/text/tokens.h"
 
@@ -53,6 +54,7 @@ Result<std::vector<size_t>> find_stored_columns(const pb::InputSchema& schema,
 void append_kept_cell(const Cell& cell, std::string& text) {
   const auto append_value = [&]<typename Value>(const Value& value) {
     if constexpr (std::is_same_v<Value, std::string_view>) {
+      if (normalize_category(value, kReadingVersion).empty()) return;
       const bool needs_escapes = std::ranges::any_of(value, [](char character) {
         return character == '\\' || (character >= '\t' && character <= '\r');
       });
@@ -63,6 +65,9 @@ void append_kept_cell(const Cell& cell, std::string& text) {
       text += absl::StrReplaceAll(std::string(value),
                                   {{"\\", "\\\\"}, {"\t", "\\t"}, {"\n", "\\n"}, {"\r", "\\r"}});
     } else if constexpr (!std::is_same_v<Value, std::monostate>) {
+      if constexpr (std::is_floating_point_v<Value>) {
+        if (std::isnan(value)) return;
+      }
       text += fmt::to_string(value);
     }
   };

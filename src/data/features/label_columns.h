@@ -17,6 +17,11 @@ inline size_t count_labels(const pb::InputSchema& schema) {
   return 1 + schema.further_label_columns_size();
 }
 
+// Returns the name of the first label, from an option or a header; empty if it has none.
+inline const std::string& get_label_name(const pb::InputSchema& schema) {
+  return schema.label_column().empty() ? schema.default_label_column() : schema.label_column();
+}
+
 // The only name is empty if the input has no named label column.
 std::vector<std::string> list_label_columns(const pb::InputSchema& schema);
 

@@ -476,6 +476,12 @@ Status check_same_conversion(const pb::InputSchema& first_schema, const pb::Inpu
     if (options[option] == first_options[option]) continue;
     return make_option_error(option, first_options[option], options[option]);
   }
+  if (schema.label_column().empty() &&
+      !may_name_same_label(first_schema.default_label_column(), schema.default_label_column())) {
+    return make_error(ErrorCode::kInvalidArgument, "the label was {} and is now {}",
+                      quote_text(first_schema.default_label_column()),
+                      quote_text(schema.default_label_column()));
+  }
   return check_same_keys(first_schema, schema);
 }
 

@@ -15,6 +15,7 @@
 #include "data/features/columns.h"
 #include "data/input_files.h"
 #include "data/input_segments.h"
+#include "data/url_segments.h"
 #include "models/model.h"
 #include "models/store/model_input.h"
 #include "models/store/stored_model.h"
@@ -259,7 +260,7 @@ Result<pb::ValidationCopy> write_copy(const SubmitterOptions& options,
 
 Status copy_file(const SubmitterOptions& options, const pb::InputFile& file,
                  const std::string& directory_location, const std::string& name,
-                 size_t request_count = 1) {
+                 size_t request_count = 1, pb::InputFile* hashed_file = nullptr) {
   constexpr uint64_t kBufferBytes = 4 << 20;
   ASSIGN_OR_RETURN(const auto source, data::open_input_file(file));
   ASSIGN_OR_RETURN(
@@ -274,6 +275,8 @@ Status copy_file(const SubmitterOptions& options, const pb::InputFile& file,
     buffer.resize(std::min(kBufferBytes, file.byte_count() - offset));
     RETURN_IF_ERROR(source->read_at(offset, buffer));
     RETURN_IF_ERROR(writer->append_bytes(buffer));
+    if (hashed_file != nullptr)
+      data::add_url_block_hashes(offset, data::hash_url_blocks(offset, buffer), *hashed_file);
   }
   return writer->finish_file("");
 }
@@ -327,12 +330,25 @@ Status attach_source_copy(const SubmitterOptions& options, const std::string& di
   const pb::InputFile recorded_file = file;
   file.clear_copy();
   if (find_copy().ok()) return {};
-  Status status = copy_file(options, file, directory, name);
+  // A small object takes one request, of which a late duplicate changes the ETag under SSE-KMS. So
+  // its readers verify the bytes instead.
+  constexpr uint64_t kSegmentBytes = 1 << 20;
+  const bool is_hashed = object_store::is_url(directory) &&
+                         file.byte_count() <= object_store::kMaxWriterBufferBytes / 2;
+  pb::InputFile hashes;
+  hashes.set_byte_count(file.byte_count());
+  data::plan_file_segments(kSegmentBytes, hashes);
+  Status status = copy_file(options, file, directory, name, 1, is_hashed ? &hashes : nullptr);
+  const bool has_hashes = is_hashed && status.ok();
   if (!status.ok() && recorded_file.has_copy() &&
       copy_file(options, recorded_file.copy(), directory, name).ok()) {
     status = {};
   }
   if (status.ok()) status = find_copy();
+  if (status.ok() && has_hashes) {
+    file.mutable_copy()->clear_version();
+    file.mutable_copy()->MergeFrom(hashes);
+  }
   if (!status.ok()) file = recorded_file;  // Its copy may only be unreadable at present.
   return status;
 }

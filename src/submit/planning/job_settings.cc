@@ -193,6 +193,7 @@ std::map<std::string, std::string> describe_job_settings(const JobOptions& optio
     schema.clear_partly_empty_columns();
     schema.clear_unfilled_field_indexes();
     schema.clear_sampled_quotes();
+    schema.clear_default_label_column();
     settings["format"] = describe_schema(schema);
   }
   return settings;

@@ -29,8 +29,8 @@ Status remove_copy(const std::filesystem::path& location) {
   return directory->remove_file(location.filename());
 }
 
-// What a copy must share with the one that the job has recorded, if any. A copy's footer cannot
-// tell the versions of its source apart.
+// What a copy must share with the one that the job has recorded, if any. The footer of a copy
+// from 0.5.0 cannot tell the versions of its source apart.
 enum class CopyMatch { kNone, kSize, kVersion };
 
 bool matches_recorded_copy(const pb::InputFile& copy, const pb::InputFile& recorded_copy,

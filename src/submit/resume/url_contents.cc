@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "base/ordered_tasks.h"
+#include "data/url_segments.h"
 #include "object_store/remote_files.h"
 
 namespace spotps::submit {
@@ -35,7 +36,9 @@ Status hash_files(const std::vector<pb::InputFile*>& files, int thread_count,
     const auto source = object_store::open_remote_file(
         {file->location(), file->byte_count(), file->version()}, {.stop_token = stop_token});
     RETURN_IF_ERROR(source->read_at(offset, bytes));
-    return base::Completion([file, hash = base::hash_bytes(bytes)] {
+    return base::Completion([file, offset, hash = base::hash_bytes(bytes),
+                             block_hashes = data::hash_url_blocks(offset, bytes)] {
+      data::add_url_block_hashes(offset, block_hashes, *file);
       file->set_url_content_hash(base::mix64(file->url_content_hash() ^ hash) | 1);
       return Status();
     });
@@ -55,6 +58,7 @@ Status add_url_content_hashes(const std::vector<pb::InputFile*>& files,
   uint64_t byte_count = 0;
   for (const pb::InputFile* file : files) byte_count += file->byte_count();
   log_url_hashing(byte_count);
+  data::plan_url_segments(files);
   return hash_files(files, base::kIoThreadCount, stop_token);
 }
 

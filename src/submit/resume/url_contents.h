@@ -15,7 +15,7 @@ namespace spotps::submit {
 using UrlHashes = std::map<std::string, uint64_t>;
 
 // Downloads the HTTP files, and sets each one's url_content_hash to a nonzero hash of its version
-// and all its bytes.
+// and all its bytes. A file without a version also gets url_segment_hashes.
 Status add_url_content_hashes(const std::vector<pb::InputFile*>& files,
                               const std::stop_token& stop_token);
 

@@ -87,8 +87,47 @@ def test_criteo_warm_start_keeps_the_label_of_its_model(tmp_path):
                               "--label-column=purchase")
     next_model = train_model(tmp_path / "second", path, "--init-model", first_model)
     assert max(predict_file(next_model, path)) < 0.2
-    assert 'its label is the default column; expected "purchase"' in get_error(
+    assert 'its label is "click"; expected "purchase"' in get_error(
         "evaluate", "--model", next_model, "--data", convert_rows(path, "--format=criteo"))
+
+
+def write_criteo_rows(path, *labels):
+    """Half of the rows have the label `click`, and a tenth any other."""
+    names = [*(f"I{index}" for index in range(1, 14)), *(f"C{index}" for index in range(1, 27))]
+    path.write_text("\t".join([*labels, *names]) + "\n" + "".join(
+        "\t".join(str(index % 2 if label == "click" else int(index % 10 == 1)) for label in labels)
+        + f"\t{index % 3}" * 39 + "\n" for index in range(3000)))
+    return path
+
+
+def test_criteo_model_keeps_a_label_that_no_option_has_named(tmp_path):
+    purchases = write_criteo_rows(tmp_path / "1.tsv", "purchase")
+    both = write_criteo_rows(tmp_path / "2.tsv", "click", "purchase")
+    clicks = write_criteo_rows(tmp_path / "3.tsv", "click")
+    first_model = train_model(tmp_path / "first", purchases, "--format=criteo")
+    model = train_model(tmp_path / "second", both, "--init-model", first_model)
+    assert max(predict_file(model, clicks)) < 0.2
+
+    def evaluate_rows(path, *arguments):
+        return run_spotps("evaluate", "--model", model, "--data", path, *arguments).stdout
+
+    unnamed = tmp_path / "4.tsv"
+    unnamed.write_text(purchases.read_text().partition("\n")[2])
+    for path in [both, unnamed, write_criteo_rows(tmp_path / "5.tsv", "label"),
+                 convert_rows(purchases, "--format=criteo")]:
+        assert evaluate_rows(path) == evaluate_rows(purchases)
+    assert evaluate_rows(clicks, "--label-column=click") != evaluate_rows(purchases)
+    for path, expected_text in [
+            (clicks, 'the label column "purchase" is missing'),
+            (convert_rows(both, "--format=criteo"), 'its label is "click"; expected "purchase"')]:
+        assert expected_text in get_error("evaluate", "--model", model, "--data", path)
+        assert expected_text in get_warm_start_error(tmp_path, model, path)
+
+
+def test_criteo_model_accepts_a_conversion_whose_default_label_it_names(tmp_path):
+    path = write_criteo_rows(tmp_path / "rows.tsv", "clk")
+    model = train_model(tmp_path / "out", path, "--format=criteo", "--label-column=clk")
+    run_spotps("evaluate", "--model", model, "--data", convert_rows(path, "--format=criteo"))
 
 
 @pytest.mark.parametrize("index, replacement, expected_text, is_predictable", [

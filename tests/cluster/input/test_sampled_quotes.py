@@ -84,3 +84,15 @@ def test_unquoted_text_rules_out_write_table(tmp_path, header, site, options):
     path = tmp_path / "rows.csv"
     path.write_text(f'{header}1,"a\\\\b 55\\" tv",{site}\n')
     assert read_keys(path, **options) == read_keys(path, quoting="backslash", **options)
+
+
+def test_escapes_of_a_file_replace_those_of_a_printed_schema(tmp_path):
+    (tmp_path / "rfc4180").write_text('label,path\n1,"a\\b"\n0,"12"" tv"\n')
+    (tmp_path / "spark").write_text('label,path\n1,"a\\\\b"\n0,"12\\" tv"\n')
+    schema = tmp_path / "schema.yaml"
+    schema.write_text(run_spotps("schema", "--data", tmp_path / "rfc4180").stdout)
+    assert "sampled_quotes: double" in schema.read_text()
+    for name in ["rfc4180", "spark"]:
+        run_spotps("convert", "--schema", schema, "--data", tmp_path / name, "--output",
+                   tmp_path / f"{name}.spotps")
+    assert read_keys(tmp_path / "spark.spotps") == read_keys(tmp_path / "rfc4180.spotps")

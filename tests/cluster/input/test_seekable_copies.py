@@ -134,6 +134,20 @@ def test_resume_refuses_a_renamed_copy_of_an_earlier_version(storage, cluster, c
     check_counts(rows)
 
 
+def test_new_job_refuses_a_renamed_copy_of_an_earlier_version(storage, cluster):
+    copies = []
+    for seed in range(2):
+        text, rows = make_libsvm_text(50_000, seed)
+        storage.put_object(INPUT_PATH, compress_with_zstd(text))
+        cluster.abandon_job(*ARGUMENTS)
+        [path] = list_copies(storage)
+        copies.append(storage.objects.pop(path))
+        cluster.start_command("cancel").wait_for_success()
+    storage.objects[path] = copies[0]
+    cluster.run_job(*ARGUMENTS).wait_for_success()
+    check_counts(rows)
+
+
 def test_copy_of_an_earlier_version_of_a_file_is_never_read(storage, cluster):
     put_input(storage, compress_with_zstd)
     cluster.abandon_job(*ARGUMENTS)
