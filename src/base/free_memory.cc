@@ -24,7 +24,10 @@ uint64_t measure_cgroups(const std::string& root_directory) {
   uint64_t free_bytes = kUnlimitedBytes;
   for (const auto& [directory, is_version_2] : list_control_groups("memory", root_directory)) {
     const CgroupFiles& files = is_version_2 ? kVersion2Files : kVersion1Files;
-    const uint64_t limit = read_number(directory / files.limit).value_or(kUnlimitedBytes);
+    // Above memory.high, which only version 2 has, the kernel throttles the group almost to a halt.
+    const uint64_t limit =
+        std::min(read_number(directory / files.limit).value_or(kUnlimitedBytes),
+                 read_number(directory / "memory.high").value_or(kUnlimitedBytes));
     if (limit >= kUnlimitedBytes) continue;
     uint64_t used_bytes = read_number(directory / files.usage).value_or(0);
     for (const std::string name : {"active_file", "inactive_file"}) {

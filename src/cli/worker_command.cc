@@ -11,6 +11,7 @@
 #include "cli/connection_options.h"
 #include "cli/heap_retention.h"
 #include "models/builtin_worker.h"
+#include "rpc/timing.h"
 #include "spotps/worker.h"
 #include "submit/background_task.h"
 #include "submit/evaluation/worker_predictions.h"
@@ -24,6 +25,7 @@ constexpr int kMaxInputMemoryMib = 1 << 24;
 // Sockets and TLS take about a fifth of the compute threads' CPU time.
 constexpr uint32_t kThreadsPerNetworkThread = 4;
 constexpr auto kDrainPollInterval = std::chrono::milliseconds(20);
+constexpr auto kRejoinDelay = std::chrono::milliseconds(500);
 
 struct WorkerArguments {
   ConnectionOptions connection;
@@ -83,15 +85,40 @@ Status run_job(Worker& worker, const WorkerOptions& options,
   return {};
 }
 
+// Follows the training of job_id. Returns once another job has started or this one has rows to
+// validate, and at the latest after kMaxWaitTime. A join would connect to every server.
+void wait_for_more_work(const WorkerOptions& options, uint64_t job_id,
+                        const std::atomic<bool>& has_spot_notice) {
+  constexpr auto kMaxWaitTime = std::chrono::seconds(30);
+  const auto client = client::OperatorClient::create(
+      {absl::StrSplit(options.coordinators, ','), options.credentials_directory});
+  pb::Message request;
+  request.set_job_id(job_id);
+  request.mutable_chunk_request();  // The end of the connection releases any assigned chunk.
+  const base::TimePoint deadline = std::chrono::steady_clock::now() + kMaxWaitTime;
+  while (client.ok() && !has_sigterm && !has_spot_notice &&
+         std::chrono::steady_clock::now() < deadline) {
+    const Result<pb::Message> reply =
+        (*client)->call_coordinator(request, pb::Message::kChunkReply, rpc::kReplyTimeout);
+    if (!reply.ok() || !reply->chunk_reply().has_ended()) return;
+    static_cast<void>((*client)->sleep_for(kRejoinDelay));
+  }
+}
+
 // Returns only after a drain, or an error that the next job would not change.
 Status serve_jobs(const WorkerOptions& options, const std::atomic<bool>& has_spot_notice) {
-  constexpr auto kRejoinDelay = std::chrono::milliseconds(500);
   std::string previous_error;
   for (; !has_sigterm && !has_spot_notice; std::this_thread::sleep_for(kRejoinDelay)) {
     Result<Worker> worker = connect_worker(options);
     Status status = worker.ok() ? run_job(*worker, options, has_spot_notice) : worker.status();
+    if (status.ok()) {
+      const uint64_t job_id = worker->get_job().job_id;
+      worker = Status(ErrorCode::kAborted, "the session has ended");  // Frees its memory.
+      wait_for_more_work(options, job_id, has_spot_notice);
+    }
     if (status.ok() || status.code() == ErrorCode::kAborted) continue;
-    // That code means that the job has failed, or is paused or cancelled.
+    // That code means that the job has failed, is paused or cancelled, or has an unreadable file
+    // list.
     if (status.code() != ErrorCode::kFailedPrecondition ||
         (worker.ok() && worker->get_job().model == "custom")) {
       return status;

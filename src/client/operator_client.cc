@@ -164,6 +164,10 @@ void OperatorClient::handle_frame(net::ConnectionId connection, net::PeerRole ro
   auto message = protocol::decode_message(frame, role);
   if (!link_->owns_connection(connection)) {
     if (connection != pending_connection_) return;
+  } else if (message.status().code() == ErrorCode::kPermissionDenied) {
+    // It may be a standby of another release, while another coordinator is active.
+    transport_->close(connection);
+    return link_->handle_close(connection, message.status());
   } else if (coordinator_request_.request_id() == 0 ||
              (message.ok() && !link_->handle_message(connection, *message))) {
     return;

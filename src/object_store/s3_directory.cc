@@ -17,8 +17,9 @@
 namespace spotps::object_store {
 namespace {
 
-// S3 requires at least 5 MiB, and allows 10,000 parts.
+// S3 requires at least 5 MiB.
 constexpr size_t kUploadPartBytes = kMaxWriterBufferBytes / 2;
+constexpr uint64_t kMaxPartCount = 10'000;  // The limit of S3.
 
 // Sends the requests that modify one object.
 class S3Object {
@@ -107,6 +108,12 @@ class S3Writer final : public FileWriter {
 
   Status append_bytes(std::string_view bytes) override {
     size_ += bytes.size();
+    if (size_ > kMaxPartCount * kUploadPartBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "cannot write {}: it needs over {} parts of {} MiB; use more --shards for "
+                        "a model, or divide --data among several commands",
+                        object_.get_url(), kMaxPartCount, kUploadPartBytes >> 20);
+    }
     while (!bytes.empty()) {
       if (last_part_.is_full()) RETURN_IF_ERROR(upload_last_part());
       RETURN_IF_ERROR((first_part_.is_full() ? last_part_ : first_part_).consume_bytes(bytes));

@@ -106,9 +106,13 @@ void LeaderLink::handle_close(net::ConnectionId connection, const Status& reason
     record_foreign_address(get_peer(connection).address,
                            fmt::format("refuses the connection ({})", reason.message()));
   }
+  const std::string address = peer.address;
   drop_connection(connection, reason.message());
   if (is_denial && ++denial_count_ >= addresses_.size() && cluster_id_ == 0) {
-    listener_.handle_link_failure(reason);
+    listener_.handle_link_failure(
+        reason.message().find(address) != std::string::npos
+            ? reason
+            : make_error(reason.code(), "coordinator {}: {}", address, reason.message()));
   }
 }
 

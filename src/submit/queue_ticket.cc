@@ -13,6 +13,10 @@ namespace spotps::submit {
 namespace {
 
 constexpr base::Duration kPollInterval = std::chrono::milliseconds(250);
+// A job becomes the command's own once a changed input file is restored. A check may hash the
+// input.
+constexpr base::Duration kMinCheckInterval = std::chrono::seconds(1);
+constexpr base::Duration kMaxCheckInterval = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -23,6 +27,8 @@ Status QueueTicket::wait_for_turn(absl::FunctionRef<bool(const pb::JobReply&)> m
   ASSIGN_OR_RETURN(const auto client,
                    client::OperatorClient::create(options_.cluster, options_.stop_token));
   uint64_t other_job_id = 0;
+  base::Duration check_interval = kMinCheckInterval;
+  base::TimePoint next_check_time;
   uint32_t logged_position = 0;
   while (true) {
     // A job leaves the queue after its submission, so this order cannot miss it in both.
@@ -31,9 +37,12 @@ Status QueueTicket::wait_for_turn(absl::FunctionRef<bool(const pb::JobReply&)> m
     if (task_.has_value()) return task_.take_value();
     const bool is_idle = !protocol::is_unfinished(job.phase());
     if (is_idle && position == 1) return {};
-    if (!is_idle && std::exchange(other_job_id, job.spec().job_id()) != job.spec().job_id() &&
-        may_resume(job)) {
-      return {};
+    const bool is_new_job = std::exchange(other_job_id, job.spec().job_id()) != job.spec().job_id();
+    if (!is_idle && (is_new_job || std::chrono::steady_clock::now() >= next_check_time)) {
+      if (may_resume(job)) return {};
+      check_interval =
+          is_new_job ? kMinCheckInterval : std::min(2 * check_interval, kMaxCheckInterval);
+      next_check_time = std::chrono::steady_clock::now() + check_interval;
     }
     if (position != 0 && std::exchange(logged_position, position) != position) {
       spdlog::info("waiting for the cluster, at position {} of the queue", position);

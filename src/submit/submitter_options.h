@@ -30,8 +30,9 @@ struct SubmitterOptions {
   }
 
   client::ClusterAccess cluster;
-  bool owns_cluster = false;      // As `train` does.
-  std::string scratch_directory;  // The command removes it when the job ends. May be empty.
+  bool owns_cluster = false;        // As `train` does.
+  bool writes_predictions = false;  // As `predict --output` does.
+  std::string scratch_directory;    // The command removes it when the job ends. May be empty.
   // After resolve_output, always local. It receives the results unless output_url is set.
   std::string output_directory;
   std::string output_url;

@@ -32,6 +32,9 @@ constexpr const char* kLayoutFile = "/layout.json";
 // Marks data that belongs to no job: of nodes that started during the planning, or whose job ended.
 constexpr const char* kPendingLayoutFile = "/layout.json.pending";
 constexpr const char* kSpecFile = "/job.pb";
+// Starts kSpecFile from 0.6.0 on. Its first byte is no protobuf tag, so `train --restore` of 0.5.0,
+// which reads no other file of the job, refuses to replace it.
+constexpr std::string_view kSpecHeader = "\x0fspotps job 2\n";
 constexpr const char* kScratchDirectory = "/input";
 
 // Removes, unless dismissed, what has been added to directory since construction.
@@ -107,14 +110,16 @@ Status start_cluster(LaunchOptions launch, TrainState& state) {
 
 // The URLs in spec may have passwords and signatures.
 Status write_spec(const std::string& state_directory, const pb::JobSpec& spec) {
-  return base::write_private_file(state_directory + kSpecFile, spec.SerializeAsString());
+  return base::write_private_file(state_directory + kSpecFile,
+                                  std::string(kSpecHeader) + spec.SerializeAsString());
 }
 
 Result<pb::JobSpec> read_spec(const std::string& state_directory) {
   const std::string path = state_directory + kSpecFile;
   ASSIGN_OR_RETURN(const std::string bytes, base::get_posix_file_system().read_file(path));
   pb::JobSpec spec;
-  if (spec.ParseFromString(bytes)) return spec;
+  if (spec.ParseFromString(bytes.substr(bytes.starts_with(kSpecHeader) ? kSpecHeader.size() : 0)))
+    return spec;
   return make_error(ErrorCode::kDataLoss, "cannot parse {}", path);
 }
 
@@ -197,6 +202,11 @@ Result<std::optional<pb::JobSpec>> plan_restore(const submit::JobCommand& comman
         spec->job_id());
     return spec;
   }
+  auto& deleted_job_ids = *spec->mutable_restore()->mutable_deleted_job_ids();
+  for (const uint64_t job_id : stored_spec.restore().deleted_job_ids()) {
+    if (std::ranges::count(deleted_job_ids, job_id) == 0) deleted_job_ids.Add(job_id);
+  }
+  deleted_job_ids.Add(stored_spec.job_id());
   // Whatever can refuse the new job precedes the deletion of the nodes' data.
   RETURN_IF_ERROR(etcd::find_etcd_executable().status());
   pb::JobSpec submitted_spec = *spec;

@@ -125,7 +125,10 @@ void WorkerSessions::handle_close(net::ConnectionId connection) {
 void WorkerSessions::handle_durable_state() {
   const protocol::JobState& state = log_.get_durable_state();
   if (state.get_created_index() != created_index_) start_job();
-  if (!log_.is_job_running()) scheduler_.reset();
+  // A pause starts a term, and its resume may be in the same batch.
+  const bool has_new_term =
+      std::exchange(term_, state.get_term().term()) != state.get_term().term();
+  if (!log_.is_job_running() || has_new_term) scheduler_.reset();
   update_shard_map();
   if (scheduler_) {
     scheduler_->handle_durable_state(state, context_.get_running_time());

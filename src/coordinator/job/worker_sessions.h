@@ -117,6 +117,7 @@ class WorkerSessions {
 
   protocol::LogIndex created_index_ = 0;
   protocol::LogIndex pause_change_index_ = 0;
+  uint64_t term_ = 0;  // Of the last durable state.
   Announcement announcement_;
   uint64_t map_version_ = 0;
   uint32_t under_replicated_shard_count_ = 0;

@@ -37,7 +37,11 @@ Result<Worker> Worker::connect(WorkerOptions options) {
   Worker worker(runtime);
   if (!options.is_loader) {
     worker.loader_ = models::start_worker_loader(runtime);
-    RETURN_IF_ERROR(unpack_job_workload(*runtime));
+    // As after a pause, the next job may be one that this worker can run.
+    if (const Status error = unpack_job_workload(*runtime); !error.ok()) {
+      if (error.code() == ErrorCode::kAborted) return error;
+      return Status(ErrorCode::kFailedPrecondition, error.message());
+    }
     runtime->set_init_model(models::make_init_model_rows(runtime->get_layout().info));
   }
   ASSIGN_OR_RETURN(worker.input_, models::start_worker_input(std::move(runtime), options));

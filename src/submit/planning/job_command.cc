@@ -64,6 +64,7 @@ constexpr const char* kOutputFilePatterns[] = {"/converted-input/*",
                                                "/model.partial/*",
                                                "/rejected-model/*",
                                                "/snapshots/[0-9]*-job[0-9]*-*/*",
+                                               "/predictions.tsv",
                                                "/commits.tsv",
                                                "/commits-<ID>.tsv",
                                                "/report.json",
@@ -94,6 +95,7 @@ bool is_output_file(const std::string& file_location, const SubmitterOptions& ru
         is_absent(directory + "logs/coordinator-0.log")) {
       return false;
     }
+    if (prefix == "/predictions.tsv" && !run.writes_predictions) return false;
     std::error_code error;
     return object_store::is_url(directory)
                ? directory == object_store::join_location(run.output_url, "")

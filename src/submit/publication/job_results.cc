@@ -39,6 +39,11 @@ class ResultWriter {
     const base::TimePoint export_start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(const pb::JobStatus status,
                      client_.fetch_status(false, options_.outage_timeout));
+    // The gate would take the reason of a pause for that of an early seal.
+    pb::JobReply present_job;
+    present_job.mutable_spec()->set_job_id(status.job_id());
+    present_job.set_phase(status.phase());
+    RETURN_IF_ERROR(check_is_sealed(present_job, job_.spec().job_id()));
     if (const Status verdict = check_has_rows(status); !verdict.ok()) return fail_job(verdict);
 
     BackgroundTask<Result<Evaluation>> evaluation_task(

@@ -220,18 +220,27 @@ Result<uint64_t> check_recorded_files(const SubmitterOptions& run, const pb::Wor
   return lost_file_count.load();
 }
 
+bool accepts_changed_input(const SubmitterOptions& run, const pb::Workload& workload) {
+  return run.job_id != 0 &&
+         std::ranges::none_of(workload.manifest().files(), [](const pb::InputFile& file) {
+           return data::lacks_version(file) && file.url_segment_hashes().empty();
+         });
+}
+
 Status check_input_before_publishing(const SubmitterOptions& run, const pb::JobSpec& spec,
                                      const pb::Workload& workload) {
+  if (accepts_changed_input(run, workload)) return {};
   const base::StepTimer timer("checking the input");
   const Status error = check_recorded_files(run, workload, /*was_verified=*/true).status();
   if (error.ok()) return {};
   if (error.code() != ErrorCode::kFailedPrecondition) {
     return make_unverified_input_error(spec, error);
   }
-  return make_error(error.code(),
-                    "{}. Job {} stays sealed with the model of the earlier contents. Restore the "
-                    "file and repeat the command to export it, or {} to discard the job",
-                    error.message(), spec.job_id(), run.discard_instruction);
+  return make_error(
+      error.code(),
+      "{}. Job {} stays sealed with the model of the earlier contents. Restore the "
+      "file and repeat the command, or add --job-id {}, to export it, or {} to discard the job",
+      error.message(), spec.job_id(), spec.job_id(), run.discard_instruction);
 }
 
 Status make_unverified_input_error(const pb::JobSpec& spec, const Status& error) {

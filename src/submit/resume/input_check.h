@@ -30,6 +30,10 @@ const pb::InputFile* find_unlisted_file(const std::vector<pb::InputFile>& listed
 Result<uint64_t> check_recorded_files(const SubmitterOptions& run, const pb::Workload& workload,
                                       bool was_verified = false);
 
+// Returns whether a sealed job is exported whatever its files contain now: --job-id asks for the
+// model of the recorded input, and the workers could read no other contents.
+bool accepts_changed_input(const SubmitterOptions& run, const pb::Workload& workload);
+
 // As check_recorded_files, with advice for a job whose training has just ended.
 Status check_input_before_publishing(const SubmitterOptions& run, const pb::JobSpec& spec,
                                      const pb::Workload& workload);

@@ -161,12 +161,15 @@ Status check_current_input(const JobCommand& command, const pb::Workload& worklo
 // Keeps the job from a later night's command, whose paths are the same but have other contents.
 Status check_job_input(const JobCommand& command, const pb::Workload& workload, bool is_sealed,
                        pb::JobSpec& spec) {
+  if (is_sealed && accepts_changed_input(command.run, workload)) return {};
   const Result<uint64_t> lost_file_count = check_recorded_files(command.run, workload);
   if (lost_file_count.status().code() == ErrorCode::kFailedPrecondition) {
-    return make_error(kOtherJobUnfinished, "{}. {}", lost_file_count.status().message(),
-                      is_sealed ? "The training on the earlier contents is complete. Move the file "
-                                  "away to export that model"
-                                : "Restore the file");
+    return make_error(
+        kOtherJobUnfinished, "{}. {}", lost_file_count.status().message(),
+        is_sealed
+            ? "The training on the earlier contents is complete. Add --job-id, or move the file "
+              "away, to export that model"
+            : "Restore the file");
   }
   if (!lost_file_count.ok()) return make_unverified_input_error(spec, lost_file_count.status());
   const int file_count = workload.manifest().files_size();

@@ -20,6 +20,9 @@
 namespace spotps::submit {
 namespace {
 
+// Of the setting "data" as release 0.5.0 has stored it.
+constexpr const char* kQueryHashName = "data-with-queries";
+
 // Reads only the part of the key's shard.
 Result<bool> has_stored_key(const models::ModelFiles& files, uint64_t key) {
   const pb::ModelTable& table = files.metadata.tables(models::kModelTable);
@@ -59,16 +62,29 @@ std::string format_hash(std::string_view bytes) {
   return fmt::format("{:016x}", base::hash_bytes(bytes));
 }
 
-void record_settings(const JobOptions& job, const SubmitterOptions& run,
-                     const pb::Workload& workload, pb::JobSpec& spec) {
+// A URL's fingerprint is the hash of its query, a space, and the hash of its contents. As in
+// training, other queries that answer with the same contents are renewed tokens.
+std::string hash_input(const JobOptions& job, const pb::JobSpec& spec, bool includes_queries) {
   const auto& recorded = spec.submission().input_fingerprints();
   std::string input;
-  for (const auto& [name, value] : std::map(recorded.begin(), recorded.end())) input += value + ' ';
-  for (const std::string& location : job.input.locations) input += identify_location(location);
+  for (const auto& [name, value] : std::map(recorded.begin(), recorded.end())) {
+    input += value.substr(includes_queries ? 0 : value.find(' ') + 1) + ' ';
+  }
+  for (const std::string& location : job.input.locations) {
+    input +=
+        identify_location(includes_queries ? location : object_store::redact_location(location));
+  }
+  return format_hash(input);
+}
+
+void record_settings(const JobOptions& job, const SubmitterOptions& run,
+                     const pb::Workload& workload, pb::JobSpec& spec) {
   auto& settings = *spec.mutable_settings();
   settings["model"] = spec.model();
   settings["model-settings"] = format_hash(workload.model().SerializeAsString());
-  settings["data"] = format_hash(input);
+  settings["data"] = hash_input(job, spec, /*includes_queries=*/false);
+  const std::string query_hash = hash_input(job, spec, /*includes_queries=*/true);
+  (*spec.mutable_submission()->mutable_input_fingerprints())[kQueryHashName] = query_hash;
   settings["input-options"] = format_hash(workload.manifest().schema().SerializeAsString());
   settings["units"] =
       format_hash(fmt::format("{} {} {}", workload.layout().SerializeAsString(),
@@ -77,6 +93,13 @@ void record_settings(const JobOptions& job, const SubmitterOptions& run,
 }
 
 }  // namespace
+
+bool has_scoring_settings(std::map<std::string, std::string> settings, const pb::JobSpec& spec) {
+  const auto& fingerprints = spec.submission().input_fingerprints();
+  if (fingerprints.contains(kQueryHashName) && settings["data"] == fingerprints.at(kQueryHashName))
+    settings["data"] = spec.settings().at("data");
+  return settings == std::map(spec.settings().begin(), spec.settings().end());
+}
 
 Result<pb::JobSpec> plan_scoring_job(const JobOptions& job, const SubmitterOptions& run,
                                      const std::string& part_directory) {

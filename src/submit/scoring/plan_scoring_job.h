@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "submit/planning/plan_job.h"
 #include "submit/submitter_options.h"
 
@@ -10,5 +13,8 @@ namespace spotps::submit {
 // the same lines from the same units.
 Result<pb::JobSpec> plan_scoring_job(const JobOptions& job, const SubmitterOptions& run,
                                      const std::string& part_directory);
+
+// Returns whether the settings of a stored job or publication are those of the job of spec.
+bool has_scoring_settings(std::map<std::string, std::string> settings, const pb::JobSpec& spec);
 
 }  // namespace spotps::submit

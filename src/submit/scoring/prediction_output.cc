@@ -12,6 +12,7 @@
 #include "models/scoring/prediction_parts.h"
 #include "object_store/remote_files.h"
 #include "object_store/s3_directory.h"
+#include "submit/scoring/plan_scoring_job.h"
 
 namespace spotps::submit {
 namespace {
@@ -26,8 +27,11 @@ protocol::Json describe_settings(const pb::JobSpec& spec) {
 }
 
 bool has_settings(const protocol::Json& record, const pb::JobSpec& spec) {
-  return record.is_object() &&
-         record.value("settings", protocol::Json()) == describe_settings(spec);
+  if (!record.is_object()) return false;
+  const protocol::Json settings = record.value("settings", protocol::Json());
+  return settings.is_object() &&
+         std::all_of(settings.begin(), settings.end(), std::mem_fn(&protocol::Json::is_string)) &&
+         has_scoring_settings(settings.get<std::map<std::string, std::string>>(), spec);
 }
 
 }  // namespace
@@ -99,7 +103,14 @@ Result<bool> PredictionOutput::has_predictions(const pb::JobSpec& spec) const {
 }
 
 Status PredictionOutput::create_part_directory() const {
-  if (is_local()) RETURN_IF_ERROR(base::get_posix_file_system().create_directories(part_location_));
+  if (is_local()) {
+    RETURN_IF_ERROR(base::get_posix_file_system().create_directories(part_location_));
+    // Workers of another user may write parts if they may write to --output, whatever the umask.
+    // Without the mode, such as on a file system that has none, their errors name the directory.
+    std::error_code error;
+    const auto output_status = std::filesystem::status(options_.output_directory, error);
+    if (!error) std::filesystem::permissions(part_location_, output_status.permissions(), error);
+  }
   return part_directory_->write_file("write-test", "");
 }
 

@@ -13,7 +13,6 @@
 #include "submit/export/commit_history.h"
 #include "submit/export/shard_holders.h"
 #include "submit/job_errors.h"
-#include "submit/planning/job_settings.h"
 #include "submit/publication/job_results.h"
 #include "submit/queue_ticket.h"
 #include "submit/resume/input_check.h"
@@ -35,9 +34,11 @@ class ScoringCommand {
 
   // Returns kOtherJobUnfinished unless running_spec is of this command.
   Status check_is_own_job(const pb::JobSpec& running_spec) const {
-    Status status = check_same_settings(running_spec, spec_);
-    if (status.ok()) status = check_owns_job(run_, running_spec);
-    if (status.ok()) return status;
+    const auto& settings = running_spec.settings();
+    if (has_scoring_settings({settings.begin(), settings.end()}, spec_) &&
+        check_owns_job(run_, running_spec).ok()) {
+      return {};
+    }
     return make_error(kOtherJobUnfinished,
                       "job {} is unfinished, and has another --model, --data, --output or input "
                       "option. Repeat its command to resume it, add --queue to wait for it, or {} "
@@ -91,8 +92,8 @@ class ScoringCommand {
                                run_.outage_timeout);
   }
 
-  // Cancels the job if a file has changed. The parts of a URL without a version may have the rows
-  // of either contents, so restoring the file must not publish them.
+  // Cancels the job if a file has changed. In a job of release 0.5.0, the parts of a URL without a
+  // version may have the rows of either contents, so restoring the file must not publish them.
   Status check_input_is_unchanged(const pb::JobSpec& spec) {
     ASSIGN_OR_RETURN(const pb::Workload workload, models::parse_workload(spec_.workload()));
     const Status error = check_recorded_files(run_, workload, /*was_verified=*/true).status();
@@ -171,6 +172,7 @@ Status run_scoring_job(const JobOptions& job, SubmitterOptions run, bool waits_i
   run.on_status = [&](const pb::JobStatus&) { ticket.reset(); };
   run.quality_limits.max_regression = INFINITY;  // No labels are compared with the model.
   run.command_identity.input_locations = job.input.locations;
+  run.writes_predictions = true;
   run.scratch_directory = run.output_directory + "/_converted-input";
   ASSIGN_OR_RETURN(const PredictionOutput output, PredictionOutput::open(run));
   ASSIGN_OR_RETURN(const pb::JobSpec spec, plan_scoring_job(job, run, output.get_part_location()));

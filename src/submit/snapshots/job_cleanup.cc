@@ -48,6 +48,7 @@ Result<bool> has_related_job(const SubmitterOptions& options, client::OperatorCl
       }
     }
   }
+  for (const uint64_t job_id : spec.restore().deleted_job_ids()) job_ids.erase(job_id);
   for (const uint64_t job_id : job_ids) {
     ASSIGN_OR_RETURN(const pb::JobReply job,
                      fetch_job_outcome(client, job_id, kOptionalRequestTimeout));

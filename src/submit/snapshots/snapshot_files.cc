@@ -149,6 +149,7 @@ Result<pb::JobSpec> read_snapshot_job(const std::string& location,
   pb::JobSpec spec = record.spec();
   pb::Restore restore;
   *restore.mutable_previous_job_ids() = spec.restore().previous_job_ids();
+  *restore.mutable_deleted_job_ids() = spec.restore().deleted_job_ids();
   restore.set_location(location);
   *spec.mutable_restore() = std::move(restore);
   RETURN_IF_ERROR(add_rows(record, *model.directory, retry, spec));

@@ -4,6 +4,7 @@
 
 #include "base/file_system.h"
 #include "base/interruptible_sleep.h"
+#include "base/ordered_tasks.h"
 #include "base/random.h"
 #include "base/text_format.h"
 #include "client/job_status.h"
@@ -26,9 +27,11 @@ namespace {
 // It doubles after each failure, up to the interval.
 constexpr base::Duration kFirstRetryDelay = std::chrono::seconds(1);
 
-// Returns one server for each shard, among those whose replica has all commits.
-Result<std::vector<protocol::ServerId>> choose_scanning_servers(pb::ShardMap map,
-                                                                const pb::JobStatus& status) {
+// Returns one server for each shard, among those whose replica has all commits. An unreachable
+// server is the last choice.
+Result<std::vector<protocol::ServerId>> choose_scanning_servers(
+    pb::ShardMap map, const pb::JobStatus& status,
+    const std::set<protocol::ServerId>& unreachable_ids) {
   std::set<std::string> lost_server_names;
   for (const pb::ServerStatus& server : status.servers()) {
     if (server.state() == "lost") lost_server_names.insert(server.name());
@@ -42,8 +45,39 @@ Result<std::vector<protocol::ServerId>> choose_scanning_servers(pb::ShardMap map
     if (replicas.empty()) {
       return make_error(ErrorCode::kUnavailable, "shard {} has no synced replica", shard);
     }
+    const auto is_unreachable = [&](const pb::ShardMap::Replica& replica) {
+      return unreachable_ids.contains(replica.server_id());
+    };
+    if (std::ranges::all_of(replicas, is_unreachable)) continue;
+    replicas.erase(std::remove_if(replicas.begin(), replicas.end(), is_unreachable),
+                   replicas.end());
   }
   return choose_first_holders(map);
+}
+
+// Returns the servers that do not answer this process, although the coordinator may reach them.
+Result<std::set<protocol::ServerId>> find_unreachable_servers(const SubmitterOptions& options,
+                                                              const pb::JobReply& job) {
+  const auto& servers = job.shard_map().servers();
+  std::set<protocol::ServerId> server_ids;
+  const auto probe_server = [&](uint64_t server_id, int) -> Result<base::Completion> {
+    ASSIGN_OR_RETURN(const auto client,
+                     client::OperatorClient::create(options.cluster, options.stop_token));
+    pb::Message request;
+    request.mutable_upload_request();  // It names no job, so a server refuses it at once.
+    const ErrorCode code = client
+                               ->call_server(servers[static_cast<int>(server_id)].address(),
+                                             request, pb::Message::kUploadReply, rpc::kReplyTimeout)
+                               .status()
+                               .code();
+    return base::Completion([&, server_id, code] {
+      if (code == ErrorCode::kDeadlineExceeded || code == ErrorCode::kUnavailable)
+        server_ids.insert(server_id);
+      return options.check_interrupt();
+    });
+  };
+  RETURN_IF_ERROR(base::run_ordered_tasks(servers.size(), base::kIoThreadCount, probe_server));
+  return server_ids;
 }
 
 uint64_t count_part_bytes(const pb::ModelMetadata& metadata) {
@@ -88,6 +122,7 @@ class SnapshotWriter {
         delay = *is_written ? interval : std::min(interval, kFirstRetryDelay);
         continue;
       }
+      probes_servers_ = true;
       delay = std::min(retry_delay, interval);
       retry_delay = 2 * delay;
       spdlog::warn("cannot write a snapshot; trying again in {}: {}",
@@ -180,8 +215,13 @@ class SnapshotWriter {
   Result<pb::JobReply> start_scans(client::OperatorClient& client, const pb::JobStatus& status) {
     ASSIGN_OR_RETURN(const pb::JobReply previous_job,
                      client.fetch_job(spec_.job_id(), options_.outage_timeout));
+    std::set<protocol::ServerId> unreachable_ids;
+    if (probes_servers_) {
+      ASSIGN_OR_RETURN(unreachable_ids, find_unreachable_servers(options_, previous_job));
+      probes_servers_ = !unreachable_ids.empty();
+    }
     ASSIGN_OR_RETURN(const auto server_ids,
-                     choose_scanning_servers(previous_job.shard_map(), status));
+                     choose_scanning_servers(previous_job.shard_map(), status, unreachable_ids));
     auto request = client::make_control_request(pb::ControlRequest::START_SNAPSHOT);
     const uint64_t snapshot_id = base::generate_system_random();
     request.mutable_snapshot()->set_snapshot_id(snapshot_id);
@@ -230,6 +270,7 @@ class SnapshotWriter {
   uint64_t unit_count_;    // In the last snapshot.
   std::string last_name_;  // Of the last snapshot that this writer has started.
   std::set<std::string> servers_without_storage_;
+  bool probes_servers_ = false;  // From a failure until all of them answer.
 };
 
 }  // namespace

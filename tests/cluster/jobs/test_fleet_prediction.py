@@ -9,7 +9,7 @@ import time
 import numpy as np
 import pytest
 
-from harness import FIXTURE_DIRECTORY, run_spotps, wait_until
+from harness import FIXTURE_DIRECTORY, REPOSITORY_DIRECTORY, run_spotps, wait_until
 from job_commands import JobCluster, RequestBarrier, use_storage
 from storage_server import StorageServer
 
@@ -231,12 +231,52 @@ def test_changed_url_without_a_version_publishes_nothing(cluster, directory, tmp
         cluster.wait_for_phase("running")
         storage.objects["/web/rows.csv"] = (contents.replace(b",s1", b",s2"), "")
         cluster.start_command("worker", "--stay", "--threads=1")
-        assert command.wait_for_exit() == 1 and "changed during the job" in command.read_log()
+        assert command.wait_for_exit() == 4 and "changed during the job" in command.read_log()
         assert not (output / "predictions.tsv").exists()
-        # The first job's parts have the other rows.
         storage.objects["/web/rows.csv"] = (contents, "")
         start_prediction(cluster, arguments, output).wait_for_success()
         check_output(output, arguments)
+
+
+def test_job_resumes_with_a_renewed_token(cluster, directory, tmp_path, storage):
+    contents, output = (directory / "rows.csv").read_bytes(), tmp_path / "out"
+    storage.objects["/rows.csv"] = (contents, '"tag"')
+
+    def start_with_token(token):
+        arguments = make_arguments(directory, data=f"{storage.url}/rows.csv?token={token}")
+        return start_prediction(cluster, arguments, output)
+
+    command = start_with_token("old")
+    cluster.wait_for_phase("running")
+    command.kill()
+    storage.select_request_fault = lambda request: "deny" if "=old" in request.path else None
+    storage.objects["/rows.csv"] = (contents.replace(b",s1", b",s2"), '"tag"')
+    assert start_with_token("other").wait_for_exit() == 6
+    storage.objects["/rows.csv"] = (contents, '"tag"')
+    command = start_with_token("new")
+    wait_until(lambda: "resuming job" in command.read_log() or not command.is_running())
+    cluster.start_worker()
+    command.wait_for_success()
+    start_with_token("newest").wait_for_success()
+    check_output(output, make_arguments(directory))
+
+
+def test_repeated_command_does_not_read_its_own_predictions(cluster, directory, tmp_path):
+    (tmp_path / "day").mkdir()
+    (tmp_path / "day/rows.csv").write_text(make_csv(100, seed=2))
+    cluster.start_worker()
+    for _ in range(2):
+        start_prediction(cluster, make_arguments(directory, data=tmp_path / "day"),
+                         tmp_path / "day/scores").wait_for_success()
+    check_output(tmp_path / "day/scores", make_arguments(directory, data=tmp_path / "day/rows.csv"))
+
+
+def test_whoever_may_write_to_the_output_may_write_parts(cluster, directory, tmp_path):
+    (tmp_path / "out").mkdir()
+    (tmp_path / "out").chmod(0o2777)
+    start_prediction(cluster, make_arguments(directory), tmp_path / "out")
+    cluster.wait_for_phase("running")
+    assert (tmp_path / "out/_prediction-parts").stat().st_mode & 0o7777 == 0o2777
 
 
 def test_long_compressed_file_is_scored_from_its_copy(cluster, directory, tmp_path, monkeypatch):
@@ -277,3 +317,8 @@ def test_defaults_of_submit_leave_a_local_prediction_as_it_is(directory, tmp_pat
     assert run_spotps("predict", *arguments).stdout.count("\n") == ROW_COUNT
     result = run_spotps("predict", *arguments, "--coordinators=127.0.0.1:1", check=False)
     assert result.returncode != 0 and "--coordinators requires --output" in result.stderr
+
+
+def test_packaged_worker_may_write_outside_the_system_directories():
+    unit = (REPOSITORY_DIRECTORY / "packaging/systemd/spotps-worker@.service").read_text()
+    assert "\nProtectSystem=full\n" in unit

@@ -199,6 +199,20 @@ def test_custom_job_resumes_after_its_validation_has_changed(storage, cluster, s
             *(name for name in storage.objects if "validation" in name)] == []
 
 
+def test_copy_stays_usable_after_a_late_duplicate_of_its_upload(storage, cluster, start_process,
+                                                                arguments, tmp_path):
+    arguments[3] = "s3://bucket/out"
+    submitter = cluster.start_submitter(*arguments[:-1], tmp_path / "hour-1", "--model=custom",
+                                        "--table=sums:int64:1:add")
+    cluster.wait_for_phase("running")
+    [path] = [path for path in list(storage.objects) if "validation" in path]
+    storage.objects[path] = (storage.objects[path][0], '"as with SSE-KMS"')
+    (tmp_path / "hour-1").unlink()
+    start_process([sys.executable, "-c", CUSTOM_WORKER], {"SPOTPS_COORDINATORS": cluster.address})
+    submitter.wait_for_success()
+    assert read_json_object(storage, "/bucket/out/report.json")["validation_example_count"] == 1400
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError,
                    reason="journal/bugs/validation-copy-is-not-restored.md")
 @pytest.mark.parametrize("fault", ["truncated", "lost before a late file"])

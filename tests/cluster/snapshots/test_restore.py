@@ -1,6 +1,7 @@
 """A job continues from its newest snapshot, on a new cluster or with --restore."""
 
 import shutil
+import subprocess
 
 import pytest
 
@@ -178,3 +179,12 @@ def test_cancelled_job_is_not_restored(start_spotps, tmp_path, has_submitter):
     cluster.wait_for_phase("running")
     assert cluster.get_status()["committed_unit_count"] == 0
     assert "that job has ended" in submitter.read_log()
+
+
+def test_earlier_releases_cannot_parse_the_job_that_their_restore_would_replace(start_train):
+    train = start_train("--model=integer", "--coordinator-count=1", "--workers=0")
+    train.wait_for_status(lambda status: status["phase"] == "running")
+    kill_train(train)
+    with (train.output_directory / "cluster" / "job.pb").open("rb") as file:
+        assert subprocess.run(["protoc", "--decode_raw"], stdin=file).returncode == 1
+    start_train("--model=integer", "--coordinator-count=1", "--workers=1").wait_for_success()

@@ -8,8 +8,9 @@ import signal
 import pytest
 
 import spotps
-from harness import pause_processes, wait_until
+from harness import pause_processes, run_spotps, wait_until
 from job_commands import RequestBarrier, make_rows, read_key_counts
+from snapshot_files import kill_train, wait_for_snapshots
 from stalled_jobs import (OUTPUT, SLOW_JOB, finish_job, get_job, list_manifests, list_objects,
                           read_report, stall_job, start_cluster, start_fast_worker,
                           write_validated_job)
@@ -72,6 +73,22 @@ def test_cancel_of_a_restored_job_discards_its_ancestor(storage, start_spotps, t
     new_cluster.run_command("cancel").check_returncode()
     finish_job(new_cluster, *arguments).wait_for_success()
     assert read_report(storage)["restored_unit_count"] == 0
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+def test_cancel_after_train_restore_removes_the_snapshots(storage, start_train, tmp_path,
+                                                          restore_count):
+    arguments = [*write_validated_job(tmp_path), "--coordinator-count=1", "--servers=2",
+                 "--workers=1", "--output", OUTPUT]
+    train = start_train(*arguments)
+    wait_for_snapshots(train)
+    for _ in range(restore_count):
+        kill_train(train)
+        train = start_train(*arguments, "--restore")
+        train.wait_until(lambda: "staleness bound" in train.read_log())
+    run_spotps("cancel", "--coordinators", train.get_coordinators())
+    assert train.wait_for_exit() == 5
+    assert list_manifests(storage) == []
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

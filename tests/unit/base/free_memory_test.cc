@@ -35,6 +35,16 @@ TEST_F(FreeMemoryTest, AParentGroupsLimitAppliesAndItsPageCacheIsFree) {
   EXPECT_EQ(measure_free_memory(root), 1230);
 }
 
+TEST_F(FreeMemoryTest, TheLowerOfMemoryHighAndMemoryMaxApplies) {
+  write_file("proc/self/cgroup", "0::/group\n");
+  write_file("sys/fs/cgroup/group/memory.max", "9000\n");
+  write_file("sys/fs/cgroup/group/memory.current", "1000\n");
+  write_file("sys/fs/cgroup/group/memory.high", "max\n");
+  EXPECT_EQ(measure_free_memory(root), 8000);
+  write_file("sys/fs/cgroup/group/memory.high", "5000\n");
+  EXPECT_EQ(measure_free_memory(root), 4000);
+}
+
 TEST_F(FreeMemoryTest, AVersion1ContainerHasItsGroupAtTheMountPoint) {
   write_file("proc/self/cgroup", "5:cpu,cpuacct:/other\n4:memory:/docker/1234\n0::/\n");
   write_file("sys/fs/cgroup/memory/memory.limit_in_bytes", "9000\n");
