@@ -1,13 +1,15 @@
 # A warm start of a Criteo model switches its label, if no option named it
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** an independent test
-- **Test:** `tests/open_bugs/readers/criteo-default-label-switches/repro.py` (expected to fail)
-- **Known issue:** With `--format criteo` and no `--label-column`, a warm start or `evaluate` silently takes another label if the header gains or changes to `click`. Pass `--label-column` in the first training.
+- **Test:** `tests/cluster/input/test_column_roles.py::test_criteo_model_keeps_a_label_that_no_option_has_named`, `tests/cluster/input/test_column_roles.py::test_criteo_model_accepts_a_conversion_whose_default_label_it_names`
 
-This is the remainder of [criteo-warm-start-switches-label](criteo-warm-start-switches-label.md). `resolve_criteo_header` stores no name for a default label, so each file chooses again.
-A model of purchases then predicted 0.50 for a rate of 0.10. For the same reason, a model of `--label-column clk` refuses its own text if that is converted without the option or `--model`.
+This is the remainder of [criteo-warm-start-switches-label](criteo-warm-start-switches-label.md). `resolve_criteo_header` stored no name for a default label, so each file chose again.
+A model of purchases then predicted 0.50 for a rate of 0.10. For the same reason, a model of `--label-column clk` refused its own text if that was converted without the option or `--model`.
 
-Left to try: store the default label's name in a new field of the schema. In `label_column`, it would make released models refuse new conversions.
+**Fix:** the schema's `default_label_column` has the name in the first header. A later header that has this column takes it. One that lacks it is refused, unless
+either name is `label` or both are customary. In `label_column`, the name would have made released models refuse new conversions.
+
+**Cost:** a renaming such as `clk` to `click` needs `--label-column` once, as in CSV. A model from before 0.6.0 has no name until its first warm start.

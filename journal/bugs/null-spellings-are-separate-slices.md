@@ -1,10 +1,11 @@
 # `\N`, `NULL` and `NaN` are slices and kept cells of their own
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Input
 - **Found by:** an independent test
-- **Test:** `tests/open_bugs/readers/null-spellings-are-separate-slices/repro.py` (expected to fail)
-- **Known issue:** In text, `\N`, `NULL` and `NaN` are null features, but each is a slice and a kept cell of its own.
+- **Test:** `tests/cluster/input/test_unsampled_cells.py::test_every_spelling_of_a_null_is_an_empty_kept_cell`
 
-`DelimitedParser::add_row` passes the raw cell to `append_kept_cell`. No fix has been tried.
+`append_kept_cell` copied the raw cell, although the manual says that a null is empty. It now applies the features' rule for nulls, in text and Parquet, where a NaN is null too.
+
+**Cost:** an identifier that is literally `null` or `nan` is printed as an empty cell. A file that was converted earlier keeps its cells.

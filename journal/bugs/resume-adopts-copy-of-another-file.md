@@ -1,11 +1,10 @@
 # A resume adopts a seekable copy that has the rows of another file
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** 2
 - **Area:** Input
 - **Found by:** [the second independent check of 0.5.0](../second-independent-check-of-0.5.0.md)
-- **Test:** `tests/cluster/input/test_seekable_copies.py::test_resume_replaces_a_copy_that_has_the_rows_of_another_file`, `test_resume_refuses_a_renamed_copy_of_an_earlier_version`
-- **Known issue:** If a file in `converted-input/` is given the name of a later version's copy before a job has recorded that copy, the job trains on the earlier rows.
+- **Test:** `tests/cluster/input/test_seekable_copies.py::test_resume_replaces_a_copy_that_has_the_rows_of_another_file`, `test_resume_refuses_a_renamed_copy_of_an_earlier_version`, `test_new_job_refuses_a_renamed_copy_of_an_earlier_version`
 
 One copy in `converted-input/` was overwritten with another. The workers saw its new version and streamed the file. A resume then recorded the new version,
 because it accepted any complete binary file of that name. The job exited with 0, and its model lacked 10,816 of 183,000 rows. No release has this bug.
@@ -18,7 +17,5 @@ copy that was only moved may be all that still has the rows.
 
 **Cost:** a copy whose modification time or ETag has changed is converted again.
 
-**Limit:** a job that has recorded no copy still trusts the name. The program never writes other rows under it, so that takes a renamed file.
-
-**Fix left to try** (a model's judgement): store the copy's own name in `BinaryFooter`, and compare it in `find_seekable_copy`. The name is a hash of all
-that determines the rows, so that covers both remaining cases.
+A job that had recorded no copy still trusted the name. The footer now has the name with which the copy was written, which is a hash of all that
+determines its rows, and `find_seekable_copy` compares it. A copy of 0.5.0 has no name, so only a job that has recorded a copy uses it.

@@ -13,3 +13,5 @@ present rows. Later resumes keep those. The trained model is the same; only the 
 **Review** (a model's judgement, from the source of both releases): no fix exists. For a built-in model, neither the log nor a bucket has a hash, size
 or row count of the submitted rows, so changed files look like unchanged ones. A refusal would stop every such resume, including those with unchanged files, which
 work. Modification times prove nothing either: a copy to the new machine renews them.
+
+A second review of 0.4.0's messages agrees: `JobSpec` and the log records have validation fields only for a custom job's units. Nothing was changed.
