@@ -9,8 +9,8 @@ from test_value_keys import train_model
 
 
 def write_prices(path, last_cell, row_count=1000):
-    path.write_text("label\tprice\n" + "".join(f"{index % 2}\t{index % 500}\n"
-                                              for index in range(row_count)) + f"1\t{last_cell}\n")
+    rows = "".join(f"{index % 2}\t{index % 500}\n" for index in range(row_count))
+    path.write_text(f"label\tprice\n{rows}1\t{last_cell}\n")
     return path
 
 

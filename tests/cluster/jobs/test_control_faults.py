@@ -58,9 +58,10 @@ def test_pause_before_the_export_does_not_reject_the_model(cluster, start_spotps
         return data
 
     with start_proxy(cluster.address) as proxy:
-        submitter = start_spotps("submit", "--coordinators", proxy.address, "--servers=2",
-                                 "--shards=2", *arguments)
         proxy.transform_bytes = pause_at_the_export
+        with proxy.link_lock:  # No message passes before the assignment.
+            submitter = start_spotps("submit", "--coordinators", proxy.address, "--servers=2",
+                                     "--shards=2", *arguments)
         assert submitter.wait_for_exit() == 4
     assert not (tmp_path / "out/rejected-model").exists()
     cluster.run_submitter(*arguments).wait_for_success()
@@ -93,14 +94,12 @@ def test_snapshots_avoid_a_server_that_only_the_submitter_cannot_reach(cluster, 
     address = f"127.0.0.1:{allocate_port()}"
     with start_proxy(address) as proxy:
         proxy.transform_bytes = drop_export_requests
-        cluster.servers[1].kill()
         cluster.start_command("server", "--listen", address, "--advertise", proxy.address,
                               "--machine=2", "--threads=1", "--data-directory", tmp_path / "hidden")
-        wait_until(lambda: "lost" in str(cluster.get_status()["servers"])
-                   or proxy.address in str(cluster.get_status()["servers"]))
         cluster.start_worker()
-        submitter = cluster.start_submitter(*LONG_JOB, "--snapshot-interval-seconds=0.2",
-                                            "--output", tmp_path / "out")
+        submitter = cluster.start_command("submit", *LONG_JOB, "--servers=3", "--shards=3",
+                                          "--snapshot-interval-seconds=0.2", "--output",
+                                          tmp_path / "out")
         wait_for_snapshots(submitter, 3)
     assert proxy.address in submitter.read_log()
 
