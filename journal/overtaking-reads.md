@@ -27,6 +27,8 @@ and the reply's progress is that of the shorter prefix. Updates are applied at o
 **Where no core is free, stages are slower than before,** probably because every read is on a socket's thread again; the rate is the same. One machine does not reproduce the fleet's slow pulls,
 so the gain there is not measured by itself. Handing overtaking reads to compute threads that take them first is untried.
 
+Reads have since become [concurrent](server-cpu-time.md#the-tail-of-a-pull).
+
 ## Many small pushes
 
 The replay now includes the dense rows. These are medians of the last option's runs.

@@ -38,7 +38,7 @@ class SweepTask {
 //
 // Only an overtaking read breaks that order: it runs on its caller's thread, beside other reads
 // and the running task. If that task is changing rows, the read follows its current commit. See
-// journal/overtaking-reads.md.
+// journal/overtaking-reads.md and journal/server-cpu-time.md.
 //
 // A window's step takes long, so the windowed tables are detached for it, and get a second queue
 // with the step and their later operations. Each table still sees its operations in order, and a
