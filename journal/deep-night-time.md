@@ -138,3 +138,17 @@ The 17 backups of uploads started 23 s into an export of 26 s, and can have gain
 - Only rates were measured for 25 to 198 workers. Whole jobs for their losses did not fit the budget.
 
 The four fleets of this entry took 940 core-hours.
+
+## The last parts
+
+In `split_ablations`, the night's rate fell from its full value to zero over 14 s, for 4 s of work. A part was only divided if it was twice the shortest part, which computes for three reads,
+and a part that moved whole was only raced from the same unit. Now, once no unit is unassigned, an idle worker takes so many of a busy one's last units that both finish together.
+
+| Variant of "dcn, 16 clocks" | Seconds, three seeds | Bytes read over the input's |
+|---|---|---|
+| Before | 129.1, 128.9, 135.6 | 1.07 to 1.08 |
+| Parts shrink with the rest of the job, down to the time of one read: to a worker's share of it | 129.4, 132.0, 131.3 | 1.10 to 1.11 |
+| To half of that share | 125.8, 128.9, 132.0 | 1.13 to 1.15 |
+| **Idle workers share the last parts** | 122.8, 124.8, 128.2 | 1.12 |
+
+The other five variants of `dcn` gain 1% to 19%, and "measured fleet" with 25 and 200 workers is the same within 4%. This has only been simulated.

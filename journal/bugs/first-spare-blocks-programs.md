@@ -22,3 +22,7 @@ The new timing showed two older faults in `SlowOrPausedServersCauseFewBackupsOfU
 while it went on computing, and a backup that lost its race counted as a reassignment. Both are fixed.
 
 **Limits:** in other layouts a unit that is lost in the first round waits for that round. A program whose units wait for each other still blocks if it has a spare, so it needs one more worker.
+
+**An attempt for 0.6.0, not kept:** if a clock has a unit for every worker and all but the spare have overrun theirs, the spare took the missing unit instead of a backup, and the fleet then had no spare.
+In the simulation that clock ended, but the next one blocked: the waiting units were late, so the former spare started a backup of one, which waited for partners that had already finished.
+Such a program needs a job without backups, which gives up P4. Having no spare in this layout gives it up too, for every job with one partition for each worker.

@@ -222,6 +222,10 @@ void StragglerPolicy::check_assigned_units(WorkerState& worker, UnitRange units)
   const bool is_read_slow = prediction.misses_deadline || prediction.remaining_time > backlog;
   prediction.remaining_time = std::max(prediction.remaining_time, backlog);
 
+  if (const int64_t unit_count = is_read_slow ? 0 : count_units_to_share(worker, units, backlog);
+      unit_count > 0)
+    return assigner_.take_back_units(worker, {units.end - unit_count, units.end});
+
   constexpr uint32_t kMaxDoublingCount = 10;
   const int64_t part_length =
       std::min(lengths_.choose_part_length(worker, units.begin), units.size());
@@ -266,6 +270,26 @@ void StragglerPolicy::check_assigned_units(WorkerState& worker, UnitRange units)
                               std::ranges::count(worker.attempts, pb::ATTEMPT_COMPUTING,
                                                  &AttemptState::phase) >= worker.core_count;
   if (prediction.misses_deadline && !waits_for_core) counters_.count_reassignment(worker);
+}
+
+// Once a job's last split is assigned, an idle worker takes so many of a busy one's last units that
+// both finish together. backlog is the time until that one would finish the units.
+int64_t StragglerPolicy::count_units_to_share(const WorkerState& worker, UnitRange units,
+                                              base::Duration backlog) const {
+  const base::Duration excess_time = backlog - context_.timing.get_read_time();
+  if (excess_time < 2 * rpc::kWorkerHeartbeatInterval || !progress_.find_split_end(units.begin) ||
+      !lengths_.is_compute_bound(worker) ||
+      !leases_.get_open_units().get_ranges(kNoWorker).empty()) {
+    return 0;
+  }
+  const WorkerState* reader = queues_.get_read_queue().find_first();
+  if (reader == nullptr || !fleet_.is_preferred(*reader) || choice_.is_spare(*reader) ||
+      !reader->attempts.empty() || !leases_.get_open_units().get_ranges(reader->id).empty()) {
+    return 0;
+  }
+  const base::Duration unit_time = context_.timing.get_slot_time(worker) / worker.pipeline_depth +
+                                   context_.timing.get_slot_time(*reader) / reader->pipeline_depth;
+  return std::min(excess_time / unit_time, units.size());
 }
 
 // Returns the time for which the fleet has other work while the unit is uncommitted.

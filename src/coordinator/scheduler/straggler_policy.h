@@ -53,6 +53,8 @@ class StragglerPolicy {
   bool is_delaying_grants(const WorkerState& worker) const;
   bool needs_second_reader(const WorkerState& worker, UnitRange units) const;
   void check_assigned_units(WorkerState& worker, UnitRange units);
+  int64_t count_units_to_share(const WorkerState& worker, UnitRange units,
+                               base::Duration backlog) const;
   base::Duration estimate_time_to_block(UnitIndex index) const;
   base::Duration estimate_time_to_idle(UnitIndex index) const;
   base::Duration estimate_fleet_time(int64_t unit_count) const;

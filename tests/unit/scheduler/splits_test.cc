@@ -361,6 +361,29 @@ TEST(SplitsTest, HeavyModelKeepsManyWorkersBusyOnFewSplits) {
   EXPECT_GT(fleet.take_measurements().efficiency, 0.9);
 }
 
+TEST(SplitsTest, IdleWorkersShareTheLastPartsOfAHeavyModel) {
+  double efficiency_sum = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(seed);
+    FleetOptions options{.worker_count = 20,
+                         .partition_count = 5000,
+                         .clock_count = 16,
+                         .get_unit_time = [](protocol::UnitId) { return 9ms; },
+                         .store_latency = 2s,
+                         .seed = seed};
+    options.scheduling.set_prepares_runs(true);
+    options.scheduling.set_max_run_length(11);
+    options.scheduling.mutable_split_unit_counts()->Resize(80, 1000);
+    FleetSimulation fleet(options);
+    vary_speeds(fleet, options.worker_count);
+    fleet.get_worker(0).speed = 0.3;
+    fleet.run_for(90s);
+    ASSERT_TRUE(fleet.is_complete());
+    efficiency_sum += fleet.take_measurements().efficiency;
+  }
+  EXPECT_GT(efficiency_sum / 3, 0.825);
+}
+
 TEST(SplitsTest, PreparedRunsLeaveHungAndSlowWorkersBeforeTheyBlockTheWindow) {
   for (const double speed : {0.0, 0.05}) {
     FleetOptions options{.compute_time_ms = 250, .uses_cpu = false};
