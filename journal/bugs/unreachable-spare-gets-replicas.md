@@ -1,10 +1,15 @@
-# In a flapping cut, replicas move from one unreachable server to the next
+# In a flapping cut, replicas moved from one unreachable server to the next
 
-- **Status:** open
+- **Status:** fixed
 - **Severity:** 3
 - **Area:** Servers
 - **Found by:** an independent test
-- **Test:** `tests/open_bugs/fleet/unreachable-spare-gets-replicas/repro.py` (expected to fail)
-- **Known issue:** While a cut of a zone comes and goes, replicas move between its unreachable servers, and each cut stops commits for up to 4 s.
+- **Test:** `tests/simulation/degraded_machine_test.cc::TwoZonePartitionTest.InARepeatedCutNoReplicaMovesToAnUnreachableSpareServer`
 
-From reading, workers never probe a server without replicas again after one reply, so `ReachabilityPolicy` takes it for reachable. No fix has been tried.
+No worker reached the larger of two zones for 5 s of every 8 s. While over half of the machines were evicted, one that had looked healthy for 1 s got its whole share back, and with it a replica of every shard.
+When the next cut evicted it, another took its turn.
+
+Probing the servers without replicas, which reading had suggested, did not help: five still received replicas and were evicted. Now a probation ends early only if fewer machines remain than a shard has replicas, or if the job needs room.
+No unreachable server then received a replica.
+
+**Cost:** most servers can be on probation at once; see [the measurements](../eviction-trials.md#cost).

@@ -137,9 +137,7 @@ void JobState::apply_record(const pb::LogRecord& record) {
       apply_replicas_synced(record.replicas_synced(), *fields_.mutable_shard_map());
       break;
     case pb::LogRecord::kServerDraining:
-      fields_.mutable_shard_map()
-          ->mutable_servers(record.server_draining().server_id())
-          ->set_draining(true);
+      drain_server(record.server_draining().server_id());
       break;
     case pb::LogRecord::kCountersAdded:
       add_counters(record.counters_added(), *fields_.mutable_counters());
@@ -271,6 +269,7 @@ void JobState::create_job(const pb::JobSpec& spec) {
   *created.fields_.mutable_ended_job_ids() = fields_.ended_job_ids();
   *created.fields_.mutable_ended_job_phases() = fields_.ended_job_phases();
   *created.fields_.mutable_known_server_names() = fields_.known_server_names();
+  *created.fields_.mutable_drained_process_nonces() = fields_.drained_process_nonces();
   *created.fields_.mutable_spec() = spec;
   created.fields_.set_phase(pb::PHASE_RUNNING);
   created.fields_.set_created_index(get_log_index() + 1);
@@ -294,6 +293,18 @@ void JobState::restore_progress() {
   *fields_.mutable_progressive_quality() = totals.progressive_quality();
   fields_.set_committed_unit_count(count_restored_units(spec));
   visit_restored_units(spec, get_first_clock(spec), [this](UnitId unit) { mark_committed(unit); });
+}
+
+void JobState::drain_server(ServerId server_id) {
+  auto& server = *fields_.mutable_shard_map()->mutable_servers(static_cast<int>(server_id));
+  server.set_draining(true);
+  auto& nonces = *fields_.mutable_drained_process_nonces();
+  if (std::cmp_equal(nonces.size(), kMaxServerCount)) nonces.erase(nonces.begin());
+  nonces.Add(server.process_nonce());
+}
+
+bool JobState::is_process_drained(uint64_t process_nonce) const {
+  return std::ranges::count(fields_.drained_process_nonces(), process_nonce) > 0;
 }
 
 void JobState::add_known_server(const std::string& name) {

@@ -44,6 +44,8 @@ class JobState {
     return {fields_.ended_job_ids().data(), static_cast<size_t>(fields_.ended_job_ids_size())};
   }
   bool is_server_known(const std::string& name) const;
+  // Returns whether the server process has been drained, in this job or an earlier one.
+  bool is_process_drained(uint64_t process_nonce) const;
   // Includes the servers that are down.
   uint32_t get_known_server_count() const { return fields_.known_server_names_size(); }
 
@@ -104,6 +106,7 @@ class JobState {
   void create_job(const pb::JobSpec& spec);
   void restore_progress();
   void record_snapshot_point();
+  void drain_server(ServerId server_id);
   void add_known_server(const std::string& name);
   void resume_job(const pb::JobResumed& record);
   void end_job(pb::JobPhase phase, const std::string& failure_reason);

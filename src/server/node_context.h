@@ -8,6 +8,7 @@
 #include "base/executor.h"
 #include "base/file_system.h"
 #include "server/server_options.h"
+#include "server/storage/disk_meter.h"
 
 namespace spotps::server {
 
@@ -26,6 +27,7 @@ class NodeContext {
   // Requires that no job is hosted.
   void set_name(std::string name) { options_.name = std::move(name); }
   base::FileSystem& get_file_system() const { return file_system_; }
+  DiskMeter& get_disk_meter() { return disk_meter_; }
   base::TimePoint now() const { return executor_.now(); }
   uint64_t generate_random() { return executor_.generate_random(); }
   bool is_stopped() const {
@@ -62,6 +64,7 @@ class NodeContext {
   ServerOptions options_;
   base::Executor& executor_;
   base::FileSystem& file_system_;
+  DiskMeter disk_meter_;
   std::function<void(Status)> on_exit_;
   NodeContext* const node_context_ = nullptr;
   // Shared with timers, which can outlive a job's context.

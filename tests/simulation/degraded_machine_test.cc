@@ -89,7 +89,8 @@ TEST_F(LoadedClusterTest, AnEvictedServerStaysEvictedAcrossFailovers) {
   DegradedMachine machine(cluster, kPlainServerIndex,
                           {DegradationKind::kSlowLink, link_bytes_per_second / 4});
   // Without replicas it looks healthy, and its second eviction lasts for a minute.
-  simulator.run_for(15s);
+  simulator.run_for(35s);
+  ASSERT_EQ(std::ranges::count(get_status().servers(), "evicted", &pb::ServerStatus::state), 1);
   const uint64_t map_version = cluster.get_job_state().get_shard_map().version();
   for (int failover_count = 0; failover_count < 3; ++failover_count) {
     Host& coordinator = *cluster.find_active_coordinator();
@@ -154,6 +155,110 @@ TEST_F(LoadedZonesTest, TheCopiesAfterTheLossOfAZoneDoNotStopTheTraining) {
   EXPECT_GE(throughput.relative_rate, 0.5);
   EXPECT_TRUE(cluster.is_redundancy_restored());
   EXPECT_GE(measure_throughput(10s).relative_rate, 0.7);
+}
+
+TEST_F(LoadedZonesTest, AZoneBehindSlowLinksIsEvictedAsAWholeAndStaysAway) {
+  const size_t first_index = (find_active_index() + 1) % 3;
+  for (const size_t index : {first_index, first_index + 3})
+    cluster.network.links[cluster.servers[index].name].bytes_per_second = link_bytes_per_second / 5;
+  const auto count_evicted_servers = [this] {
+    return std::ranges::count(get_status().servers(), "evicted", &pb::ServerStatus::state);
+  };
+  ASSERT_TRUE(simulator.run_until([&] { return count_evicted_servers() > 0; }, 3s));
+  EXPECT_FALSE(simulator.run_until([&] { return count_evicted_servers() != 2; }, 10s));
+  const double rate_without_zone = measure_throughput(5s).relative_rate;
+  EXPECT_EQ(count_evicted_servers(), 2);
+  EXPECT_GE(measure_throughput(40s).relative_rate, 0.8 * rate_without_zone);
+}
+
+class PowerLossTest : public LoadedClusterTest {
+ protected:
+  void crash_all_hosts() {
+    for (Host& host : cluster.servers) cluster.crash_host(host, /*is_power_loss=*/true);
+    for (Host& host : cluster.coordinators) cluster.crash_host(host, /*is_power_loss=*/true);
+    simulator.run_for(2s);
+  }
+
+  void start_all_hosts() {
+    for (Host& host : cluster.coordinators) cluster.start_host(host);
+    simulator.run_for(400ms);
+    for (Host& host : cluster.servers) cluster.start_host(host);
+  }
+
+  void expect_even_replicas() {
+    const pb::JobStatus status = get_status();
+    for (const pb::ServerStatus& server : status.servers()) {
+      EXPECT_EQ(server.share(), 1) << server.name();
+      EXPECT_EQ(server.synced_replica_count(), 8) << server.name();
+      EXPECT_EQ(server.last_error(), "") << server.name();
+    }
+  }
+};
+
+TEST_F(PowerLossTest, RepeatedPowerLossesOfTheClusterEvictNoServer) {
+  for (int count = 0; count < 3; ++count) {
+    crash_all_hosts();
+    start_all_hosts();
+    measure_throughput(8s);
+    expect_even_replicas();
+  }
+}
+
+TEST_F(PowerLossTest, ServersThatRecoverOneAfterTheOtherAreNotEvicted) {
+  crash_all_hosts();
+  cluster.servers[kPlainServerIndex].disk->replace_entries({});
+  start_all_hosts();
+  for (size_t index = 0; index < cluster.servers.size(); ++index) {
+    if (index == kPlainServerIndex) continue;
+    // Its recovery advances only for a moment in every period.
+    SimulatedProcess& process = *cluster.servers[index].process;
+    for (base::Duration delay{}; delay < 6s + index * 1s; delay += 250ms) {
+      simulator.schedule(delay, [&process] { process.set_background_blocked(true); });
+      simulator.schedule(delay + 250ms - 10us,
+                         [&process] { process.set_background_blocked(false); });
+    }
+  }
+  measure_throughput(20s);
+  expect_even_replicas();
+  EXPECT_GE(measure_throughput(5s).relative_rate, 0.9);
+}
+
+// A lost server's replicas are log-only for 20 s.
+class RestartWaitTest : public LoadedClusterTest {
+ protected:
+  RestartWaitTest() : LoadedClusterTest(make_waiting_shape(), {.warm_up_time = 5s}) {
+    cluster.crash_host(server, /*is_power_loss=*/false);
+    simulator.run_for(2s);
+    EXPECT_EQ(get_status().log_only_shard_count(), 8);
+  }
+
+  static ClusterShape make_waiting_shape() {
+    ClusterShape shape = make_shape();
+    shape.coordinator_options.placement.restart_wait_bytes_per_second = 1;
+    shape.coordinator_options.placement.max_restart_wait = 20s;
+    return shape;
+  }
+
+  Host& server = cluster.servers[kPlainServerIndex];
+};
+
+TEST_F(RestartWaitTest, AFailoverDoesNotRestartTheWait) {
+  simulator.run_for(10s);
+  cluster.crash_host(*cluster.find_active_coordinator(), /*is_power_loss=*/false);
+  simulator.run_for(7s);
+  EXPECT_EQ(get_status().log_only_shard_count(), 8);
+  simulator.run_for(4s);
+  EXPECT_EQ(get_status().log_only_shard_count(), 0);
+}
+
+TEST_F(RestartWaitTest, ASecondFailureBeforeTheReplicasAreTakenBackEndsTheWait) {
+  cluster.start_host(server);
+  server.process->set_background_blocked(true);
+  simulator.run_for(1s);
+  EXPECT_EQ(get_status().log_only_shard_count(), 8);
+  cluster.crash_host(server, /*is_power_loss=*/false);
+  simulator.run_for(2s);
+  EXPECT_EQ(get_status().log_only_shard_count(), 0);
 }
 
 // The workers limit the rate. The coordinators reach every process.
@@ -240,6 +345,23 @@ TEST_F(TwoZonePartitionTest, TheLargerZoneIsEvictedIfNoWorkerReachesIt) {
   EXPECT_EQ(list_servers_without_replicas(), list_servers({0, 2, 4, 6}));
   expect_steady_rate(0.9);
   expect_return_after_healing();
+}
+
+TEST_F(TwoZonePartitionTest, InARepeatedCutNoReplicaMovesToAnUnreachableSpareServer) {
+  const auto is_any_judged_slow = [this] {
+    return std::ranges::any_of(get_status().servers(), [](const pb::ServerStatus& server) {
+      return server.last_error().find("too slow") != std::string::npos;
+    });
+  };
+  for (int cut_count = 0; cut_count < 4; ++cut_count) {
+    cut_links(list_workers(0, 12), list_servers({0, 2, 4, 6}));
+    for (int step = 0; step < 50; ++step) {
+      simulator.run_for(100ms);
+      ASSERT_FALSE(is_any_judged_slow());
+    }
+    cluster.network.heal_all_links();
+    simulator.run_for(3s);
+  }
 }
 
 TEST_F(TwoZonePartitionTest, TheOnlyCoordinatorThatWorkersReachTakesOver) {
@@ -557,20 +679,18 @@ TEST_F(LargeCheckpointTest, EvictsNoServerOfSimilarDisks) {
   expect_no_running_server_lost();
 }
 
-// A WAL write waits several hundred milliseconds. A test can be skipped only after its fixture's
-// construction, so this one is created in the test's body.
+// A WAL write waits several hundred milliseconds.
+TEST_F(LargeCheckpointTest, EvictsNoServerOfSaturatedDisks) {
+  disk_bytes_per_second *= 0.07;
+  limit_disks(/*speed_ratio=*/1.05);
+  measure_throughput(60s);
+  expect_no_running_server_lost();
+}
+
+// A test can be skipped only after its fixture's construction, so this one is created in the test's
+// body.
 class SaturatedDiskCluster : public LargeCheckpointTest {
  public:
-  size_t count_servers_evicted_without_a_fault() {
-    disk_bytes_per_second *= 0.07;
-    limit_disks(/*speed_ratio=*/1.05);
-    measure_throughput(60s);
-    const pb::JobStatus status = get_status();
-    return std::ranges::count_if(status.servers(), [](const pb::ServerStatus& server) {
-      return server.last_error().starts_with("it was too slow");
-    });
-  }
-
   double measure_restart_gap_on_a_shared_disk(bool loses_files) {
     disk_bytes_per_second *= 0.6;
     limit_disks(/*speed_ratio=*/1);
@@ -593,12 +713,6 @@ class SaturatedDiskTest : public testing::Test {
     if (std::getenv("SPOTPS_LONG_TESTS") == nullptr) GTEST_SKIP() << "requires SPOTPS_LONG_TESTS=1";
   }
 };
-
-// An expected failure: journal/bugs/saturated-disks-evict-healthy-servers.md.
-TEST_F(SaturatedDiskTest, CheckpointsEvictNoHealthyServer) {
-  const size_t evicted_count = SaturatedDiskCluster().count_servers_evicted_without_a_fault();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(evicted_count, 0), "");
-}
 
 // An expected failure: journal/bugs/shared-disk-stops-commits-after-restart.md.
 TEST_F(SaturatedDiskTest, RestartOnASharedDiskStopsCommitsForAtMostTwoSeconds) {

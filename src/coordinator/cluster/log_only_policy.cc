@@ -24,6 +24,24 @@ bool would_share_machine(const pb::ShardMap& map, const pb::ShardMap::Shard& sha
 
 }  // namespace
 
+LogOnlyPolicy::LogOnlyPolicy(const PlacementOptions& options,
+                             const std::vector<ServerHealth>& servers, ShareController& shares,
+                             const pb::HealthCheckpoint& checkpoint, base::TimePoint now)
+    : options_(options), servers_(servers), shares_(shares), start_time_(now) {
+  for (int server_id = 0; server_id < checkpoint.servers_size(); ++server_id) {
+    wait_start_times_[server_id] =
+        now - std::chrono::milliseconds(checkpoint.servers(server_id).awaited_ms());
+  }
+}
+
+void LogOnlyPolicy::fill_checkpoint(pb::HealthCheckpoint& checkpoint, base::TimePoint now) const {
+  for (const auto& [server_id, start_time] : wait_start_times_) {
+    if (std::cmp_greater_equal(server_id, checkpoint.servers_size())) continue;
+    checkpoint.mutable_servers(static_cast<int>(server_id))
+        ->set_awaited_ms((now - start_time) / std::chrono::milliseconds(1));
+  }
+}
+
 void LogOnlyPolicy::defer_copies(const pb::ShardMap& map, pb::ShardMapChanged& change) const {
   if (change.placements().empty()) return;
   const std::vector<base::Duration> timeouts = list_timeouts(map);
@@ -140,7 +158,8 @@ bool LogOnlyPolicy::is_wait_over(protocol::ServerId server_id, base::Duration ti
   const ServerHealth& server = servers_[server_id];
   if (server.liveness != Liveness::kLost) timeout *= kRecoveryTimeoutFactor;
   // A new coordinator does not know the replicas' size before the first reports.
-  return now - wait_start_times_.at(server_id) >= std::max(timeout, rpc::kNodeTimeout);
+  return now - start_time_ >= rpc::kNodeTimeout &&
+         now - wait_start_times_.at(server_id) >= std::max(timeout, rpc::kNodeTimeout);
 }
 
 // A share above 0 means that the server has been punctual for a while, and that workers reach it.

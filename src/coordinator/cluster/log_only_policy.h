@@ -15,9 +15,10 @@ namespace spotps::coordinator {
 // Performs no I/O.
 class LogOnlyPolicy {
  public:
+  // checkpoint is the previous coordinator's, or empty.
   LogOnlyPolicy(const PlacementOptions& options, const std::vector<ServerHealth>& servers,
-                ShareController& shares)
-      : options_(options), servers_(servers), shares_(shares) {}
+                ShareController& shares, const pb::HealthCheckpoint& checkpoint,
+                base::TimePoint now);
 
   // Marks the new replicas of change, which plan_replacements has made for map.
   void defer_copies(const pb::ShardMap& map, pb::ShardMapChanged& change) const;
@@ -25,6 +26,9 @@ class LogOnlyPolicy {
   // Returns the change that ends those waits that are over. Call it several times per second, and
   // append the result.
   pb::ShardMapChanged end_waits(const pb::ShardMap& map, base::TimePoint now);
+
+  // checkpoint has an entry for each server.
+  void fill_checkpoint(pb::HealthCheckpoint& checkpoint, base::TimePoint now) const;
 
  private:
   // Returns for how long each server may be absent; 0 if no wait for it is worthwhile.
@@ -37,6 +41,7 @@ class LogOnlyPolicy {
   const PlacementOptions& options_;
   const std::vector<ServerHealth>& servers_;
   ShareController& shares_;
+  const base::TimePoint start_time_;
   std::map<protocol::ServerId, base::TimePoint> wait_start_times_;
 };
 

@@ -45,7 +45,10 @@ void ReplicaManager::tick() {
       context_.get_time_since(slow_check_time_) >= rpc::kHeartbeatInterval) {
     slow_check_time_ = context_.get_running_time();
     assessor_.update_shares(gate_.list_overload_reasons());
-    assessor_.log_checkpoint();
+    if (gate_.has_lasting_shortage()) assessor_.get_shares().end_probations();
+    pb::HealthCheckpoint checkpoint = get_shares().make_checkpoint();
+    log_only_.fill_checkpoint(checkpoint, context_.get_running_time());
+    assessor_.log_checkpoint(std::move(checkpoint));
     assessor_.update_speeds();
     drain_revoked_servers();
     append_change(log_only_.end_waits(get_map(), context_.get_running_time()));

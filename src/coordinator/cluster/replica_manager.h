@@ -75,7 +75,8 @@ class ReplicaManager {
   ServerAssessor assessor_;
   GrantGate gate_;
   LogOnlyPolicy log_only_{context_.options.placement, servers_.get_servers(),
-                          assessor_.get_shares()};
+                          assessor_.get_shares(), log_.get_pending_state().get_health_checkpoint(),
+                          context_.get_running_time()};
   // The latest consecutive versions of the map that rebalance_replicas made.
   uint64_t first_rebalanced_version_ = 0;
   uint64_t last_rebalanced_version_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "coordinator/cluster/peer_comparison.h"
 #include "coordinator/cluster/server_resources.h"
 #include "protocol/shard_map.h"
 
@@ -11,6 +12,31 @@ namespace {
 
 // Replicas move during a job only off a server that is slower than assumed by this fraction.
 constexpr double kSpeedTolerance = 0.2;
+// A checkpoint excuses no disk that is slower than this fraction of the median.
+constexpr double kMinRelativeDiskSpeed = 0.5;
+
+// In bytes per second; 0 if most are unknown.
+double compute_median_disk_speed(const pb::ShardMap& map, std::span<const ServerHealth> servers) {
+  std::vector<std::optional<double>> speeds(servers.size());
+  for (protocol::ServerId server_id = 0; server_id < servers.size(); ++server_id) {
+    if (servers[server_id].liveness == Liveness::kLive)
+      speeds[server_id] = servers[server_id].report.disk_bytes_per_second();
+  }
+  return compute_machine_median(map, speeds);
+}
+
+// Returns whether the server recovers, or delays its WAL by a checkpoint for no longer than a disk
+// of about median_disk_speed would. A hung disk does neither.
+bool is_doing_common_work(const ServerHealth& server, double median_disk_speed) {
+  const pb::ServerReport& report = server.report;
+  const base::Duration write_age =
+      std::chrono::milliseconds(std::max(report.sync_stall_ms(), report.checkpoint_stall_ms()));
+  return server.liveness == Liveness::kLive && !server.is_suspected &&
+         std::chrono::milliseconds(report.sync_stall_ms()) < rpc::kMaxTimeoutExtension &&
+         (report.is_recovering() ||
+          static_cast<double>(report.checkpoint_backlog_bytes()) >
+              kMinRelativeDiskSpeed * median_disk_speed * base::to_seconds(write_age));
+}
 
 // Returns whether the next coordinator would place replicas or time out servers differently.
 bool has_new_verdict(const pb::HealthCheckpoint& checkpoint, const pb::HealthCheckpoint& logged) {
@@ -70,8 +96,7 @@ std::vector<ServerCapacity> ServerAssessor::list_capacities() const {
             : count_fitting_replicas(resources, size, kMaxBalancedUtilization);
     capacity.stops_job =
         shares_.is_evicted(server_id) && shares_.get_time_without_commits() >= rpc::kNodeTimeout;
-    const auto& stalled_shards = server.report.stalled_shards();
-    capacity.stalled_shards = std::span(stalled_shards.data(), stalled_shards.size());
+    if (server_id < stalled_shards_.size()) capacity.stalled_shards = stalled_shards_[server_id];
   }
   return capacities;
 }
@@ -105,9 +130,28 @@ void ServerAssessor::log_liveness_changes() {
   }
 }
 
+// A report that a shard finds no source lags behind the end of that source's recovery.
+void ServerAssessor::update_stalled_shards() {
+  const base::TimePoint now = context_.get_running_time();
+  unsynced_times_.resize(get_map().shards_size(), now);
+  for (int shard = 0; shard < get_map().shards_size(); ++shard) {
+    if (std::ranges::none_of(get_map().shards(shard).replicas(), &pb::ShardMap::Replica::synced))
+      unsynced_times_[shard] = now;
+  }
+  stalled_shards_.clear();
+  for (const ServerHealth& server : servers_.get_servers()) {
+    std::ranges::copy_if(server.report.stalled_shards(),
+                         std::back_inserter(stalled_shards_.emplace_back()),
+                         [&](protocol::ShardId shard) {
+                           return shard < unsynced_times_.size() &&
+                                  now - unsynced_times_[shard] >= rpc::kNodeTimeout;
+                         });
+  }
+}
+
 bool ServerAssessor::has_unreachable_source(protocol::ServerId server_id) const {
   const pb::ServerReport& report = servers_.get_servers()[server_id].report;
-  if (report.stalled_shards().empty()) return false;
+  if (stalled_shards_[server_id].empty()) return false;
   // Placement deals with a lack of memory.
   if (report.resources().free_memory_bytes() <
           2 * estimate_replica_size(servers_.get_servers()).memory_bytes ||
@@ -119,9 +163,8 @@ bool ServerAssessor::has_unreachable_source(protocol::ServerId server_id) const 
     return replica.synced() && server.liveness == Liveness::kLive && !server.is_suspected &&
            !reachability_.is_excluded(replica.server_id());
   };
-  return std::ranges::any_of(report.stalled_shards(), [&](protocol::ShardId shard) {
-    return std::cmp_less(shard, get_map().shards_size()) &&
-           protocol::find_replica(get_map().shards(shard), server_id) != nullptr &&
+  return std::ranges::any_of(stalled_shards_[server_id], [&](protocol::ShardId shard) {
+    return protocol::find_replica(get_map().shards(shard), server_id) != nullptr &&
            std::ranges::any_of(get_map().shards(shard).replicas(), is_source);
   });
 }
@@ -194,29 +237,41 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
   const bool is_shared = is_shortage_shared(servers_.get_servers());
   const std::vector<ServerFailureReport> reports = workers_.collect_server_failure_reports();
   update_reachability(reports);
+  update_stalled_shards();
   if (reachability_.has_unresolved_partition()) shares_.reset_scores();
   const std::vector<double> waiting_fractions = list_waiting_fractions(reports);
   // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
   const bool awaits_sync_only = std::ranges::none_of(reports, &ServerFailureReport::is_busy) &&
                                 log_.get_pending_state().count_under_replicated_shards() > 0;
+  const double disk_speed = compute_median_disk_speed(get_map(), servers_.get_servers());
+  // The waits for servers that do common work explain as much of the lost time.
+  double excused_fraction = 0;
+  const std::vector<int> replica_counts = protocol::count_replicas(get_map());
+  for (protocol::ServerId server_id = 0; server_id < replica_counts.size(); ++server_id) {
+    if (replica_counts[server_id] > 0 &&
+        is_doing_common_work(servers_.get_servers()[server_id], disk_speed))
+      excused_fraction = std::max(excused_fraction, waiting_fractions[server_id]);
+  }
   std::vector<ServerObservation> observations;
   for (const ServerHealth& server : servers_.get_servers()) {
     const protocol::ServerId server_id = observations.size();
-    const base::Duration disk_stall = std::chrono::milliseconds(std::max(
+    const base::Duration write_age = std::chrono::milliseconds(std::max(
         server.report.sync_stall_ms(), awaits_sync_only ? server.report.checkpoint_stall_ms() : 0));
-    const base::Duration delay = std::max({server.silence_duration, server.log_delay, disk_stall});
+    const bool is_excused = is_doing_common_work(server, disk_speed);
+    const base::Duration disk_stall =
+        is_excused && !awaits_sync_only ? base::Duration() : write_age;
     // A healthy server has a backlog too while it receives replicas.
     const bool is_overloaded = !overload_reasons[server_id].empty() &&
                                log_.get_pending_state().count_under_replicated_shards() == 0;
-    double waiting_fraction = waiting_fractions[server_id];
-    if (is_overloaded) waiting_fraction = 1;
+    double waiting_fraction = std::max(waiting_fractions[server_id] - excused_fraction, 0.0);
+    if (is_overloaded && !is_excused) waiting_fraction = 1;
     // In a shared shortage, its replicas would only add to the load of the others.
     if (!log_.is_job_running() || (is_shared && lacks_capacity(server))) waiting_fraction = 0;
     if (awaits_sync_only && disk_stall >= rpc::kReassignmentDeadline) waiting_fraction = 1;
     observations.push_back(
         {.is_lost = server.liveness == Liveness::kLost,
          .is_undecided = server.liveness == Liveness::kUnknown || server.is_silence_shared,
-         .is_punctual = delay < rpc::kLateHeartbeatDelay,
+         .delay = std::max({server.silence_duration, server.log_delay, disk_stall}),
          .is_disk_stalled = disk_stall >= rpc::kLateHeartbeatDelay,
          .waiting_fraction = waiting_fraction,
          .transferred_bytes = server.report.incarnation() != 0
@@ -226,22 +281,18 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
          .cannot_copy = has_unreachable_source(server_id),
          .is_unreachable = reachability_.is_excluded(server_id)});
   }
-  for (const auto& [server_id, description] :
+  for (const auto& [server_id, is_eviction, reason] :
        shares_.update(get_map(), observations, log_.get_pending_state().get_committed_unit_count(),
                       context_.get_running_time())) {
-    spdlog::warn("server {} {}", get_map().servers(server_id).name(), description);
-    if (!shares_.is_evicted(server_id)) continue;
-    const ServerObservation& observation = observations[server_id];
-    last_errors_[server_id] = observation.is_unreachable ? "workers could not reach it"
-                              : observation.cannot_copy
-                                  ? "it could not copy replicas from other servers"
-                                  : "it was too slow: the job waited for it";
+    spdlog::warn("server {} {}{}", get_map().servers(server_id).name(),
+                 is_eviction ? "is evicted: " : "", reason);
+    // The cause of a loss tells more than its repetition.
+    if (is_eviction && !observations[server_id].is_lost) last_errors_[server_id] = reason;
   }
 }
 
 // The log of a job that makes no progress must not grow.
-void ServerAssessor::log_checkpoint() {
-  pb::HealthCheckpoint checkpoint = shares_.make_checkpoint();
+void ServerAssessor::log_checkpoint(pb::HealthCheckpoint checkpoint) {
   for (int server_id = 0; server_id < checkpoint.servers_size(); ++server_id) {
     const ServerHealth& server = servers_.get_servers()[server_id];
     auto& entry = *checkpoint.mutable_servers(server_id);

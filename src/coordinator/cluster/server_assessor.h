@@ -24,8 +24,9 @@ class ServerAssessor {
   // Both require a shard map. overload_reasons has an entry for each server; see GrantGate.
   void update_shares(const std::vector<std::string>& overload_reasons);
   void update_speeds();
-  // Logs what the next coordinator continues with, if that is due. Call it after update_shares.
-  void log_checkpoint();
+  // Adds the servers' silences to what the next coordinator continues with, and logs that if it is
+  // due. checkpoint stems from ShareController::make_checkpoint, after update_shares.
+  void log_checkpoint(pb::HealthCheckpoint checkpoint);
 
   // With availability and speed only.
   std::vector<ServerCapacity> list_liveness() const;
@@ -45,6 +46,7 @@ class ServerAssessor {
   ServerSet list_unreachable_servers(const ServerFailureReport& report) const;
   void update_reachability(std::span<const ServerFailureReport> reports);
   std::vector<double> list_waiting_fractions(std::span<const ServerFailureReport> reports) const;
+  void update_stalled_shards();
   bool has_unreachable_source(protocol::ServerId server_id) const;
   bool lacks_capacity(const ServerHealth& server) const;
 
@@ -56,6 +58,9 @@ class ServerAssessor {
   ReachabilityPolicy reachability_;
   // By server ID: until when another cause explains why the server answers no probe.
   std::vector<base::TimePoint> excused_until_;
+  // By shard: when it last had no synced replica.
+  std::vector<base::TimePoint> unsynced_times_;
+  std::vector<std::vector<protocol::ShardId>> stalled_shards_;  // By server ID.
   base::TimePoint checkpoint_time_ = context_.get_running_time();
   SpeedMeter speed_meter_;
   uint64_t metered_map_version_ = 0;

@@ -1,7 +1,6 @@
 #include "coordinator/cluster/server_scores.h"
 
 #include <algorithm>
-#include <map>
 
 #include "rpc/timing.h"
 
@@ -26,12 +25,6 @@ double compute_progress(double rate, double normal_rate) {
 
 }  // namespace
 
-void ServerScores::RateAverage::add_sample(double amount, double seconds,
-                                           double averaging_seconds) {
-  sum_ += (amount - sum_ * seconds) / (averaging_seconds + seconds);
-  if (sum_ > 0) weight_ += (1 - weight_) * seconds / (averaging_seconds + seconds);
-}
-
 ServerScores::ServerScores(const pb::HealthCheckpoint& checkpoint)
     : normal_units_(checkpoint.normal_units_per_second()),
       normal_bytes_(checkpoint.normal_bytes_per_second()) {
@@ -49,7 +42,11 @@ void ServerScores::update(const pb::ShardMap& map, std::span<const ServerActivit
   for (protocol::ServerId server_id = 0; server_id < activities.size(); ++server_id) {
     const ServerActivity& activity = activities[server_id];
     if (!activity.is_scored) continue;
-    update_score(servers_[server_id], activity, seconds);
+    Server& server = servers_[server_id];
+    const double previous_score = server.score_seconds;
+    update_score(server, activity, seconds);
+    server.peak_score.add_sample(server.score_seconds > previous_score ? server.score_seconds : 0,
+                                 duration);
     total_bytes += activity.transferred_bytes;
     ++scored_count;
   }
@@ -87,28 +84,23 @@ void ServerScores::update_score(Server& server, const ServerActivity& activity,
     server.score_seconds = server.waited_seconds = server.lost_seconds = 0;
 }
 
-// The servers of one machine fail together, so the median counts each machine once.
 void ServerScores::compare_scores(const pb::ShardMap& map,
                                   std::span<const ServerActivity> activities) {
-  std::map<std::string_view, double> machine_scores;
-  for (int server_id = 0; server_id < std::ssize(servers_); ++server_id) {
-    if (!activities[server_id].is_scored) continue;
-    double& score = machine_scores[map.servers(server_id).machine()];
-    score = std::max(score, servers_[server_id].score_seconds);
+  std::vector<std::optional<double>> scores(servers_.size());
+  for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
+    const Server& server = servers_[server_id];
+    if (activities[server_id].is_scored)
+      scores[server_id] = std::max(server.score_seconds, server.peak_score.get_seconds());
   }
-  std::vector<double> scores;
-  scores.reserve(machine_scores.size());
-  for (const auto& [machine, score] : machine_scores) scores.push_back(score);
-  std::ranges::sort(scores);
-  // Only a score above the median can have an excess, so the highest one is left out.
-  const double median = scores.size() < 2 ? 0 : scores[(scores.size() - 1) / 2];
+  const double median = compute_machine_median(map, scores);
   const double surplus = std::max(median - kMaxMedianSeconds, 0.0);
   for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
     Server& server = servers_[server_id];
     server.score_seconds = std::max(server.score_seconds - surplus, 0.0);
-    server.excess_seconds = activities[server_id].is_scored
-                                ? std::max(server.score_seconds - 2 * (median - surplus), 0.0)
-                                : 0;
+    const ServerActivity& activity = activities[server_id];
+    const double common_seconds = activity.is_intermittent ? 0 : 2 * (median - surplus);
+    server.excess_seconds =
+        activity.is_scored ? std::max(server.score_seconds - common_seconds, 0.0) : 0;
   }
 }
 

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/executor.h"
+#include "base/rate_average.h"
+#include "coordinator/cluster/peer_comparison.h"
 #include "protocol/identifiers.h"
 #include "protocol/log.pb.h"
 
@@ -16,6 +17,8 @@ struct ServerActivity {
   // The fraction of the busy workers that wait much longer for it than for most servers.
   double waiting_fraction = 0;
   bool is_disk_stalled = false;
+  // It stalls repeatedly, and most machines do not. Their scores then have another cause.
+  bool is_intermittent = false;
   double transferred_bytes = 0;
   // The fraction of the normal progress below which time counts as lost.
   double tolerated_progress = 1;
@@ -29,8 +32,8 @@ struct ServerActivity {
 // A wait alone proves nothing, because the whole queue of a saturated fleet forms at its slowest
 // server, however slightly slower that is. So time is lost only while both the commits and the
 // server's own bytes progress more slowly than is normal. Checkpoints and a congested network raise
-// all scores, and only a score's excess over the median counts. See journal/server-scores.md.
-// Performs no I/O.
+// all scores, and only a score's excess over the recent median counts. See
+// journal/server-scores.md. Performs no I/O.
 class ServerScores {
  public:
   explicit ServerScores(const pb::HealthCheckpoint& checkpoint);
@@ -39,7 +42,7 @@ class ServerScores {
   void update(const pb::ShardMap& map, std::span<const ServerActivity> activities,
               double unit_count, base::Duration duration);
 
-  // Returns the score less twice the median of the other machines', or 0.
+  // Returns the score less twice the median of the machines' recent peaks, or 0.
   base::Duration get_excess(protocol::ServerId server_id) const {
     return base::from_seconds(servers_[server_id].excess_seconds);
   }
@@ -61,19 +64,6 @@ class ServerScores {
   void fill_checkpoint(pb::HealthCheckpoint& checkpoint) const;
 
  private:
-  // An exponential moving average of a rate, without a bias towards an initial value.
-  class RateAverage {
-   public:
-    RateAverage() = default;
-    explicit RateAverage(double rate) : sum_(rate), weight_(rate > 0 ? 1 : 0) {}
-    void add_sample(double amount, double seconds, double averaging_seconds);
-    double get_rate() const { return weight_ > 0 ? sum_ / weight_ : 0; }
-
-   private:
-    double sum_ = 0;
-    double weight_ = 0;
-  };
-
   struct Server {
     double score_seconds = 0;
     double excess_seconds = 0;
@@ -81,16 +71,17 @@ class ServerScores {
     // Since the score was last 0. The second is the part of the first in which progress was lost.
     double waited_seconds = 0;
     double lost_seconds = 0;
-    RateAverage recent_bytes;
+    base::RateAverage recent_bytes;
+    RecentStall peak_score;
   };
 
   void update_score(Server& server, const ServerActivity& activity, double seconds) const;
   void compare_scores(const pb::ShardMap& map, std::span<const ServerActivity> activities);
 
   std::vector<Server> servers_;
-  RateAverage recent_units_;
-  RateAverage normal_units_;
-  RateAverage normal_bytes_;  // Of the mean scored server.
+  base::RateAverage recent_units_;
+  base::RateAverage normal_units_;
+  base::RateAverage normal_bytes_;  // Of the mean scored server.
 };
 
 }  // namespace spotps::coordinator

@@ -60,6 +60,8 @@ void ServerSessions::handle_hello(net::ConnectionId connection, const pb::Messag
   Session& session = sessions_[connection];
   session.job_id = message.job_id();
   session.hello = hello;
+  if (log_.get_pending_state().is_process_drained(hello.process_nonce()))
+    session.hello.set_is_draining(true);
   session.hello_time = session.contact_time = context_.get_running_time();
   admit_server(connection, session);
   if (log_.get_pending_state().is_server_known(hello.name())) return;

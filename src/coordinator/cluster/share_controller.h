@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/cluster/eviction_trial.h"
 #include "coordinator/cluster/server_scores.h"
 
 namespace spotps::coordinator {
@@ -14,7 +15,7 @@ struct ServerObservation {
   bool is_lost = false;
   // Its failure detector has yet to decide, and nothing else may replace it until then.
   bool is_undecided = false;
-  bool is_punctual = true;  // Its heartbeats, log and disk writes are not overdue.
+  base::Duration delay{};  // The longest of its heartbeats, log and disk writes.
   bool is_disk_stalled = false;
   // See ServerActivity. It is 1 if the server has stopped the grants.
   double waiting_fraction = 0;
@@ -30,9 +31,11 @@ struct ServerObservation {
 // every server, so the slowest one sets the job's rate.
 //
 // A server whose score (see ServerScores) exceeds its peers' by about a second is evicted if the
-// job has lost most of the time of those waits, or if it stalls repeatedly. Otherwise it loses a
-// quarter of its share. Waits at the normal rate count a little, as a trial that is repeated only
-// if it has raised the rate. A lack of capacity evicts no server.
+// job has lost most of the time of those waits, if it stalls repeatedly, or if it has just returned
+// from an eviction. Otherwise it loses a quarter of its share. A verdict covers one machine, or one
+// zone if most of its machines are slow, and EvictionTrial measures its result. Waits at the normal
+// rate count a little, and only while the verdicts pay. A lack of capacity evicts no server. See
+// journal/eviction-trials.md.
 //
 // A server also loses its share while it is unreachable, when it has been replaced, and when it
 // fails repeatedly. After a probation that grows with each fault, the share doubles in steps.
@@ -41,7 +44,8 @@ class ShareController {
  public:
   struct Reduction {
     protocol::ServerId server_id = 0;
-    std::string description;
+    bool is_eviction = false;
+    std::string reason;
   };
 
   // checkpoint is the previous coordinator's, or empty.
@@ -49,7 +53,7 @@ class ShareController {
                   base::TimePoint now);
 
   // Call several times per second, and before every change of the map. observations matches
-  // map.servers(). Returns the slow or unreachable servers whose shares it has reduced.
+  // map.servers(). Returns the servers that it has evicted, or whose shares it has reduced.
   std::vector<Reduction> update(const pb::ShardMap& map,
                                 std::span<const ServerObservation> observations,
                                 uint64_t committed_unit_count, base::TimePoint now);
@@ -65,6 +69,9 @@ class ShareController {
 
   // For when the recent waits have a cause other than the servers' speeds.
   void reset_scores();
+
+  // For when the job needs room. Servers that are unhealthy now keep their shares.
+  void end_probations();
 
   // For a server that takes back its replicas after a restart.
   void restore_whole_share(protocol::ServerId server_id) { servers_[server_id].share = 1; }
@@ -92,49 +99,55 @@ class ShareController {
     std::optional<uint64_t> incarnation;  // Unset before the first update.
     bool is_lost = false;
     std::optional<uint64_t> transferred_bytes;
-    base::TimePoint unhealthy_time;   // The latest.
-    base::TimePoint irregular_until;  // A while after it was last unpunctual.
-    bool is_punctual = true;
-    int stall_count = 0;  // The times that it has become unpunctual, until irregular_until.
+    base::TimePoint unhealthy_time;  // The latest.
+    base::TimePoint late_until;      // A while after its delay was last rpc::kLateHeartbeatDelay.
+    RecentStall peak_delay;
+    // A stall is such a delay that is also twice as long as most machines have recently had.
+    bool is_stalled = false;
+    base::TimePoint irregular_until;  // A while after its last stall.
+    int stall_count = 0;              // Until irregular_until.
   };
 
   // What one update knows of the whole job.
   struct Interval {
+    const pb::ShardMap& map;
+    std::span<const ServerObservation> observations;
     base::Duration duration{};
     std::vector<int> replica_counts;
+    std::vector<bool> is_awaited;  // By log-only replicas.
     bool is_fully_synced = true;
-    bool is_shard_unavailable = false;  // All servers of some shard are lost.
+    bool is_shard_unavailable = false;  // Some shard has no synced replica on a live server.
     // By server ID: the other machines can take its replicas.
     std::vector<bool> is_replaceable;
-    bool is_fault_explained = false;  // By an earlier eviction.
   };
 
   Interval make_interval(const pb::ShardMap& map, std::span<const ServerObservation> observations,
                          base::TimePoint now);
   std::vector<bool> list_replaceable_servers(const pb::ShardMap& map,
                                              std::span<const ServerObservation> observations) const;
-  void record_observation(Server& server, const ServerObservation& observation,
-                          uint64_t incarnation, bool is_holder, const Interval& interval) const;
-  ServerActivity take_activity(protocol::ServerId server_id, const ServerObservation& observation,
-                               const Interval& interval);
+  void record_delays(const Interval& interval);
+  void record_faults(protocol::ServerId server_id, const Interval& interval);
+  ServerActivity take_activity(protocol::ServerId server_id, const Interval& interval);
   // A queue delays heartbeats too, but leaves no gaps between them.
-  bool is_intermittent(const Server& server) const {
-    return server.stall_count > 1 && !are_most_irregular_;
-  }
+  static bool is_intermittent(const Server& server) { return server.stall_count > 1; }
   void add_fault(Server& server, int min_fault_count) const;
-  std::optional<std::string> reduce_share(protocol::ServerId server_id,
-                                          const ServerObservation& observation,
-                                          const Interval& interval);
+  void evict_server(protocol::ServerId server_id, int min_fault_count, std::string_view reason);
+  double get_suspicion(protocol::ServerId server_id) const;
+  void judge_slowest_server(const Interval& interval);
+  bool is_zone_slow(const std::string& zone, const Interval& interval) const;
   void restore_share(Server& server, const Interval& interval) const;
-  void limit_reductions(const pb::ShardMap& map, std::span<const ServerObservation> observations);
+  bool can_end_probation(const Server& server) const;
+  void limit_reductions(const Interval& interval);
 
   std::vector<Server> servers_;
   ServerScores scores_;
+  EvictionTrial trial_;
+  std::vector<Reduction> reductions_;  // Of the current update.
   bool are_most_irregular_ = false;
+  bool is_in_outage_ = false;  // A shard has been unavailable since the last commit.
   base::TimePoint update_time_;
   base::TimePoint commit_time_;  // Of the last update that saw a new commit.
   uint64_t committed_unit_count_;
-  double rate_before_trial_;  // Of a partial reduction that has not raised the rate yet, or 0.
 };
 
 }  // namespace spotps::coordinator

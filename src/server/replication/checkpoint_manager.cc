@@ -224,6 +224,8 @@ void CheckpointManager::write_chunk(Write& write, const ShardScan::Chunk& chunk)
        start_time = context_.now()] {
         write.is_writing = false;
         pending_bytes_ -= byte_count;
+        context_.get_disk_meter().record_write(byte_count, /*is_checkpoint=*/true, start_time,
+                                               context_.now());
         pacer_.finish_chunk(start_time, context_.now());
         disk_budget_.record_checkpoint_progress(shard, write.writer.get_offset());
         is_last ? finish_write(write) : continue_write(write);

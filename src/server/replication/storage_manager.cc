@@ -168,13 +168,9 @@ void StorageManager::run_maintenance(uint32_t disk_server_count) {
   release_wal_segments();
   update_log_due_index();
   start_operations();
-  is_delayed_by_checkpoint_ = delay_detector_.update(
-      {.wal_bytes = wal_.get_written_bytes(),
-       .pending_bytes = wal_.get_queued_bytes() + checkpoints_.get_pending_bytes(),
-       .wal_stall = wal_.get_stall_duration(),
-       .checkpoint_stall = checkpoints_.get_stall_duration(),
-       .is_checkpointing = checkpoints_.get_write_count() > 0},
-      context_.now());
+  context_.get_disk_meter().record_backlog(
+      wal_.get_queued_bytes() + checkpoints_.get_pending_bytes(), wal_.get_stall_duration(),
+      checkpoints_.get_write_count() > 0, context_.now());
 }
 
 void StorageManager::update_log_due_index() {
@@ -269,7 +265,9 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
   report.set_checkpoint_stall_ms(checkpoint_stall / std::chrono::milliseconds(1));
   report.set_is_recovering(!is_recovered());
   recovery_reporter_.fill_report(report);
-  report.set_is_delayed_by_checkpoint(is_delayed_by_checkpoint_);
+  const DiskMeter& disk_meter = context_.get_disk_meter();
+  report.set_checkpoint_backlog_bytes(disk_meter.get_checkpoint_backlog_bytes());
+  report.set_disk_bytes_per_second(static_cast<float>(disk_meter.get_bytes_per_second()));
   const MemoryBudget& memory = replicas_.get_memory();
   if (!free_disk_bytes_ || !memory.has_measurement()) return;
   pb::ServerResources& resources = *report.mutable_resources() = replicas_.measure_replica_size();

@@ -3,7 +3,6 @@
 #include <optional>
 #include <set>
 
-#include "server/replication/checkpoint_delay_detector.h"
 #include "server/replication/checkpoint_manager.h"
 #include "server/replication/recovery_reporter.h"
 #include "server/replication/replica_set.h"
@@ -104,8 +103,6 @@ class StorageManager {
   StageAdmission admission_{context_, replicas_.get_memory(), disk_budget_};
   WriteAheadLog wal_;
   CheckpointManager checkpoints_;
-  CheckpointDelayDetector delay_detector_{context_.now()};
-  bool is_delayed_by_checkpoint_ = false;
 
   bool is_replaying_ = false;  // Set once all checkpoints are loaded.
   bool is_recovery_finished_ = false;

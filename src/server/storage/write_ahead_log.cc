@@ -133,6 +133,9 @@ void WriteAheadLog::finish_write(Stream& stream, Group& group) {
   const SegmentNumber segment = stream.segment;
   if (!stream.has_open_segment) closed_segment_bytes_[segment] = stream.writer.get_offset();
   stream.needs_marker = stream.has_open_segment && !group.entries.empty();
+  context_.get_disk_meter().record_write(group.payload_bytes, /*is_checkpoint=*/false,
+                                         stream.write_start_time.value_or(context_.now()),
+                                         context_.now());
   stream.write_start_time.reset();
   queued_bytes_ -= group.payload_bytes;
   written_bytes_ += group.payload_bytes;

@@ -1,10 +1,11 @@
 """A drain finishes or is refused, and neither it nor an export waits for a faulty server."""
 
 import resource
+import signal
 
 import pytest
 
-from harness import SPOTPS_BINARY, wait_until
+from harness import SPOTPS_BINARY, pause_processes, wait_until
 from paced_job import find_server
 from server_group import MEBIBYTE, ServerGroup, read_data_bytes
 
@@ -43,6 +44,22 @@ def test_drain_of_an_evicted_server_returns(group):
     drain_server(group, "c").wait_for_success()
     group.wait_for_server("c", state="drained")
     group.check_job_finishes()
+
+
+def test_server_that_is_drained_while_it_hangs_stays_drained_in_the_next_job(group):
+    group.start_servers("abcd")
+    group.start_integer_job()
+    pause_processes([group.servers["d"].pid])
+    group.wait_for_server("d", replica_count=0)
+    drain_server(group, "d").wait_for_success()
+    group.check_job_finishes()
+    group.set_worker_speed(1)
+    group.job_arguments[-1] = group.directory / "second"
+    group.start_submitter()
+    group.wait_for_status(lambda status: status["phase"] == "running", "the next job")
+    group.servers["d"].send_signal(signal.SIGCONT)
+    status = group.wait_for_status(lambda status: find_server(status, "d"), "the server's return")
+    assert find_server(status, "d")["state"] == "drained"
 
 
 def test_drain_that_loses_its_target_fails_with_the_reason(group, tmp_path):

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kNormalRate = 1000;
+constexpr base::Duration kStall = rpc::kLateHeartbeatDelay;
 constexpr base::Duration kReportDelay = rpc::kWorkerHeartbeatInterval;
 
 class ShareControllerTest : public testing::Test {
@@ -45,9 +46,8 @@ class ShareControllerTest : public testing::Test {
     std::fill(servers.begin() + server_count, servers.end(), ServerObservation());
     for (base::Duration elapsed_time{}; elapsed_time < duration; elapsed_time += 100ms) {
       for (ServerObservation& server : std::span(servers).first(server_count)) {
-        server = {.is_punctual = false,
-                  .is_disk_stalled = true,
-                  .waiting_fraction = is_outlier ? 1.0 : 0.0};
+        server = {
+            .delay = kStall, .is_disk_stalled = true, .waiting_fraction = is_outlier ? 1.0 : 0.0};
       }
       reduction_count += run_for(100ms, 0);
     }
@@ -84,10 +84,10 @@ TEST_F(ShareControllerTest, AServerThatStopsTheJobIsEvictedAfterASecondAndReturn
   run_for(10min);
   EXPECT_TRUE(controller.is_evicted(2));
   servers[2].waiting_fraction = 0;
-  run_for(3s);
+  run_for(14s);
   for (const int expected_count : {0, 2, 4, 8}) {
     EXPECT_EQ(test.count_replicas()[2], expected_count);
-    run_for(1s);
+    run_for(4s);
   }
 }
 
@@ -100,7 +100,7 @@ TEST_F(ShareControllerTest, AServerThatLacksCapacityIsNotEvicted) {
 TEST_F(ShareControllerTest, AServerThatIsEvictedAgainDuringItsReturnWaitsForAMinute) {
   EXPECT_EQ(block_job({2}, 1s), 1);
   servers[2].waiting_fraction = 0;
-  run_for(4200ms);
+  run_for(16200ms);
   EXPECT_EQ(test.count_replicas()[2], 2);
   EXPECT_EQ(block_job({2}, 1s), 1);
   servers[2].waiting_fraction = 0;
@@ -110,41 +110,130 @@ TEST_F(ShareControllerTest, AServerThatIsEvictedAgainDuringItsReturnWaitsForAMin
   EXPECT_FALSE(controller.is_evicted(2));
 }
 
-TEST_F(ShareControllerTest, AServerWhoseLoadDelaysAllHeartbeatsWaitsForAMinute) {
-  for (ServerObservation& server : servers) server.is_punctual = false;
-  EXPECT_EQ(block_job({2}, 1s), 1);
-  std::ranges::fill(servers, ServerObservation());
-  run_for(1min);
-  EXPECT_TRUE(controller.is_evicted(2));
-  run_for(10s);
-  EXPECT_FALSE(controller.is_evicted(2));
-}
-
 TEST_F(ShareControllerTest, AnEvictedServerWithAFewLateHeartbeatsDoesNotReturn) {
   EXPECT_EQ(block_job({2}, 1s), 1);
   for (int count = 0; count < 20; ++count) {
-    servers[2] = {.is_punctual = false};
+    servers[2] = {.delay = kStall};
     run_for(100ms);
     servers[2] = {};
     run_for(3s);
     ASSERT_TRUE(controller.is_evicted(2));
   }
-  run_for(6s);
+  run_for(18s);
   EXPECT_FALSE(controller.is_evicted(2));
 }
 
-TEST_F(ShareControllerTest, TwoServersAreEvictedAtOnce) {
-  EXPECT_EQ(block_job({1, 2}, 1200ms), 2);
-  EXPECT_EQ(test.count_replicas()[1] + test.count_replicas()[2], 0);
+TEST_F(ShareControllerTest, EachEvictionThatDoesNotRaiseTheRateDoublesTheWaitAcrossFailovers) {
+  EXPECT_EQ(block_job({1, 2, 3}, 1700ms), 1);
+  fail_over();
+  EXPECT_EQ(run_for(1700ms, 0), 1);
+  EXPECT_EQ(run_for(500ms, 0), 1);
+  EXPECT_EQ(test.count_replicas()[1] + test.count_replicas()[2] + test.count_replicas()[3], 0);
 }
 
-TEST_F(ShareControllerTest, NoSecondServerIsEvictedWhileMostHeartbeatsAreIrregular) {
-  EXPECT_EQ(block_job({1}, 1200ms), 1);
-  for (ServerObservation& server : servers) server.is_punctual = false;
+TEST_F(ShareControllerTest, AnEvictionThatRaisesTheRateDoesNotDelayTheNext) {
+  for (const protocol::ServerId server_id : {1, 2, 3}) {
+    EXPECT_EQ(block_job({server_id}, 1s), 1);
+    servers[server_id].waiting_fraction = 0;
+    run_for(3s);
+  }
+}
+
+// The queue of a saturated fleet forms at any server that has replicas.
+TEST_F(ShareControllerTest, AFaultThatAllServersShareEvictsFew) {
+  size_t reduction_count = 0;
+  for (int step = 0; step < 3000; ++step) {
+    const std::vector<int> replica_counts = test.count_replicas();
+    std::ranges::fill(servers, ServerObservation());
+    servers[std::ranges::find_if(replica_counts, std::identity()) - replica_counts.begin()]
+        .waiting_fraction = 1;
+    reduction_count += run_for(100ms, kNormalRate * 3 / 10);
+  }
+  EXPECT_LE(reduction_count, 2);
+}
+
+// Workers then repeat their pulls at whichever server refuses them.
+TEST_F(ShareControllerTest, NoneIsEvictedWhileAShardHasNoSyncedReplica) {
+  for (auto& replica : *test.map.mutable_shards(0)->mutable_replicas()) replica.set_synced(false);
   servers[2].waiting_fraction = 1;
-  EXPECT_EQ(run_for(3s, 0), 0);
-  for (ServerObservation& server : servers) server.is_punctual = true;
-  EXPECT_EQ(run_for(6s, 0), 1);
+  for (int step = 0; step < 100; ++step)
+    ASSERT_TRUE(controller.update(test.map, servers, unit_count, now += 100ms).empty());
+}
+
+TEST_F(ShareControllerTest, StallsThatAllServersHaveInTurnEvictNone) {
+  for (size_t step = 0; step < 100; ++step) {
+    // The first round sets the expectation.
+    const base::Duration duration = step < servers.size() ? 700ms : 1300ms;
+    servers[step % servers.size()] = {
+        .delay = duration, .is_disk_stalled = true, .waiting_fraction = 1};
+    ASSERT_EQ(run_for(duration, 0), 0) << step;
+    std::ranges::fill(servers, ServerObservation());
+    ASSERT_EQ(run_for(500ms), 0) << step;
+  }
+}
+
+TEST_F(ShareControllerTest, TheBottleneckIsNotEvictedForShortStopsThatItsPeersHaveToo) {
+  const std::array<size_t, 6> peer_indexes = {0, 1, 3, 4, 5, 6};
+  for (size_t step = 0; step < 1200; ++step) {
+    std::ranges::fill(servers, ServerObservation());
+    if (step % 16 == 0) servers[peer_indexes[step / 16 % 6]].delay = kStall;
+    if (step >= 100) servers[2] = {.delay = step % 30 == 0 ? kStall : 0s, .waiting_fraction = 1};
+    run_for(100ms);
+    ASSERT_FALSE(controller.is_evicted(2)) << step;
+  }
+}
+
+TEST_F(ShareControllerTest, AProbationEndsWhenRoomIsNeededUnlessTheServerStalls) {
+  EXPECT_EQ(block_job({1, 2}, 2s), 2);
+  servers[1] = {};
+  servers[2] = {.delay = kStall};
+  run_for(2s);
+  controller.end_probations();
+  EXPECT_EQ(controller.get_share(1), 1);
+  EXPECT_TRUE(controller.is_evicted(2));
+}
+
+class ShareControllerWithZonesTest : public ShareControllerTest {
+ protected:
+  void set_zones(int server_count, int zone_count) {
+    test = TestMap(server_count, 1, 36, 2, zone_count);
+    servers.resize(server_count);
+    controller = ShareController(unit_count, make_initial_checkpoint(), now);
+    run_for(1s);
+  }
+
+  std::vector<protocol::ServerId> list_evicted_servers() const {
+    std::vector<protocol::ServerId> server_ids;
+    for (protocol::ServerId server_id = 0; server_id < servers.size(); ++server_id) {
+      if (controller.is_evicted(server_id)) server_ids.push_back(server_id);
+    }
+    return server_ids;
+  }
+};
+
+TEST_F(ShareControllerWithZonesTest, AZoneIsEvictedAsAWholeIfMostOfItsMachinesAreSlow) {
+  set_zones(9, 3);
+  block_job({1, 4}, 1s);
+  EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 4, 7}));
+}
+
+TEST_F(ShareControllerWithZonesTest, OneSlowMachineDoesNotEvictItsZone) {
+  set_zones(9, 3);
+  block_job({4}, 10s);
+  EXPECT_EQ(list_evicted_servers(), std::vector<protocol::ServerId>{4});
+}
+
+// Each zone's workers wait for the other zone's servers.
+TEST_F(ShareControllerWithZonesTest, LossBetweenTwoZonesEvictsTheOneWhoseHeartbeatsAreLate) {
+  set_zones(6, 2);
+  for (int step = 0; step < 30 && list_evicted_servers().empty(); ++step) {
+    for (size_t index = 0; index < servers.size(); ++index) {
+      servers[index] = {.delay = index % 2 == 1 && step % 10 == 0 ? kStall : 0s,
+                        .waiting_fraction = 0.5};
+    }
+    run_for(100ms, kNormalRate / 4);
+  }
+  EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 3, 5}));
 }
 
 TEST_F(ShareControllerTest, NoneIsEvictedWhenMostServersBlock) {
@@ -203,7 +292,7 @@ TEST_F(ShareControllerTest, ARestartDoesNotEndAnEviction) {
 TEST_F(ShareControllerTest, AServerWithAStalledDiskReceivesNoReplicas) {
   servers[4] = {.is_lost = true};
   run_for(1s);
-  servers[4] = {.is_punctual = false};
+  servers[4] = {.delay = kStall};
   run_for(10min);
   EXPECT_EQ(test.count_replicas()[4], 0);
 }
@@ -236,7 +325,7 @@ TEST_F(ShareControllerTest, AFailoverKeepsScoresAndProbations) {
   EXPECT_EQ(run_for(400ms, 0), 1);
   servers[2].waiting_fraction = 0;
   for (int count = 0; count < 3; ++count) {
-    run_for(1s);
+    run_for(5s);
     fail_over();
     EXPECT_TRUE(controller.is_evicted(2));
   }
@@ -255,7 +344,8 @@ class ShareControllerAtJobStartTest : public ShareControllerTest {
     size_t reduction_count = 0;
     for (base::Duration elapsed_time{}; elapsed_time < duration; elapsed_time += 100ms) {
       for (const protocol::ServerId server_id : server_ids)
-        servers[server_id] = {.is_punctual = elapsed_time % 1s != 0s, .waiting_fraction = 0.4};
+        servers[server_id] = {.delay = elapsed_time % 1s == 0s ? kStall : 0s,
+                              .waiting_fraction = 0.4};
       reduction_count += run_for(100ms, units_per_second);
     }
     return reduction_count;
@@ -294,7 +384,7 @@ TEST_F(ShareControllerAtJobStartTest, ASaturatedServerWithRareStallsIsReducedOnc
   for (int stall_count = 0; stall_count < 10; ++stall_count) {
     servers[2] = {.waiting_fraction = 1};
     reduction_count += run_for(30s);
-    servers[2].is_punctual = false;
+    servers[2].delay = kStall;
     reduction_count += run_for(100ms);
   }
   EXPECT_EQ(reduction_count, 1);
