@@ -55,5 +55,15 @@ Yet eight more cold runs of that seed were all 0.1% to 1.3% above their earlier 
 The cause is unknown. Scoring without the default embeddings gives the same loss, and the layers' layout and initial values are unchanged, which leaves the intercept.
 A rate that rises with the square of the job's progress gained 0.15% to 0.3% in three runs, and one that rises with its fourth power gained 0.2% and nothing in two and lost 0.8% in a third. That is too little evidence, so the rate is constant.
 
+A later comparison with 0.5.0 found no loss. It had seeds 1 to 8, 2M rows, one worker and one run each:
+
+| Held-out log-loss over that of 0.5.0, in percent | By seed | Mean |
+|---|---|---|
+| Now | +0.12; +0.94; -0.88; -0.32; +0.04; +0.74; -0.45; -0.31 | -0.02, with a standard error of 0.22 |
+| With the intercept's steps set to 0 | -0.20; -0.35; -0.75; -0.03; +0.09; +0.93; -0.46; -0.02 | -0.10, with one of 0.17 |
+
+Builds differ by about 0.6% on one seed, in either direction, which is more than the suspected loss. That does not exclude a loss of 0.4%, or one that needs several workers.
+The intercept raises the predicted clicks from 0.99 to 1.01 of the actual ones to 1.00 to 1.02, which costs under 0.01% of the log-loss.
+
 On `ad-log` with seeds 4 to 6, the log-loss changed by +0.27%, +0.03% and -0.17%. The next hour's predicted clicks went from 0.92, 1.01 and 0.89 to 0.94, 1.10 and 1.01.
 Inputs above 2M rows, real data and revocations were not run.

@@ -15,7 +15,7 @@ reports them for each label, in about 190 bytes. The same code then gives the ma
 | A unit of 0.5.0 has no moments | | Its rows count as equally weighted. |
 | A worker cannot score `--init-model` | Publish with a warning, as before; `inconclusive` | The last. |
 
-A model above 1 GiB is [still not compared](bugs/large-custom-model-is-not-compared.md).
+A model above 1 GiB is [compared only on request](bugs/large-custom-model-is-not-compared.md).
 
 ## The check of the labels
 
@@ -26,6 +26,17 @@ the 20-fold fall of the click rate that `LabelAgreementTest` requires to pass. A
 after a model that had fitted noise, so [such a model now records it](bugs/overfitted-model-rejects-sound-night.md).
 
 No unit of a custom job scores training rows with `--init-model`. Its check uses the validation rows, through four more sums.
+
+## Recorded quality
+
+That check needs predictions, even weights and a copy of `--init-model`, and sees only the validation rows. So a custom model also records its gain and its AUC, and its warm start is compared with those.
+
+| Question | Choice |
+|---|---|
+| The figures are of other rows | A night fails only if it has significantly under half of the recorded signal, and none that is significant itself. The record thus only shows that the rows suffice to expect one. |
+| A change of the click rate | The gain counts as a share of the constant's loss, which a 20-fold fall lowers to about 0.55 of itself. The AUC does not change. |
+| Comparing only the two mean losses on `--validation` | Not built. Shuffled labels and a changed click rate both make `--init-model` worse than the constant. |
+| The noise of a weighted AUC | Training units report no moments, so a suspicious night samples its input's weights. |
 
 ## The comparison with logistic regression
 
@@ -57,3 +68,6 @@ a lower click rate, new values and a change of all effects. Broken ones have shu
 
 [Those four](bugs/gate-misses-some-shuffled-nights.md) had shuffled labels. Seed 1 was run once, before the rule for equal ratings and with the wider unpaired margin. It refused 1 sound night and published 11 broken ones,
 of which 4 had equal ratings.
+
+With [the recorded quality](#recorded-quality), the three custom models have 0 of 54 and 0 of 54 with seed 2. With [the likelihood ratio](bugs/gate-refuses-weak-changed-label.md) too,
+seed 3 refused 0 of 135 sound nights and published 0 of 126 broken ones, for all models but `fm` and `mf`.

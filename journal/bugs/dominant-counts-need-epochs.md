@@ -26,3 +26,10 @@ On 24 logs of about 5,000 rows, `lr` predicts 0.88 to 1.02 times the clicks.
 | `dcn`, 110,000 rows, 5% | 0.99; 1.00; 1.00 | -0.07%; -0.10%; -0.07% |
 
 Many steps would overfit a heavy importance weight, which stands for one event. So the planner splits only if the heaviest row has 1/256 of the weight, its features have 16 events of each label, and most rows are distinct.
+
+## Logs of several units
+
+Three logs of 1.4M rows had 3M events, of which one row had 24% to 30%. `lr` predicted 1.11, 1.00 and 1.01 times the clicks.
+As a trial, a script split their 1,500 heaviest rows into 190,000 copies, and spread those over the file. That gave 1.02, 1.02 and 1.01, and 0.4%, 0.05% and 0.15% less log-loss.
+
+So the fix is to give every unit a share of the heavy rows. It is not built: a sample misses single rows, so the planner would have to read every weighted input completely, and store those rows in the job.

@@ -174,8 +174,13 @@ LossComparison LossAccumulator::compare_with_initial_model(double lost_share) co
   const bool lacks_scale =
       has_real_labels_ ? squared_label_sum_ == 0 : mean == 1 && row_count < kMinClickOnlyRowCount;
   if (lacks_scale) margin = INFINITY;
-  return {
-      row_count, loss, baseline_loss, margin, effective_row_count, moments_.has_uneven_weights()};
+  return {row_count,
+          loss,
+          baseline_loss,
+          margin,
+          effective_row_count,
+          moments_.has_uneven_weights(),
+          has_real_labels_ || lacks_scale ? margin : min_difference};
 }
 
 LossComparison compare_mean_loss(uint64_t row_count, double mean_label, double mean_loss) {

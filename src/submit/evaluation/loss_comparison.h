@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -17,9 +19,15 @@ struct LossComparison {
   double effective_row_count = 0;  // The number of equal weights with the same noise.
   // Whether the weights raise the variance of one label's rows over fourfold.
   bool has_uneven_weights = false;
+  // If the baseline predicts the true probabilities of binary labels, any model's loss is lower by
+  // this much as rarely. The margin is wider, since it also holds if both are wrong.
+  double likelihood_margin = INFINITY;
 
   bool is_significantly_worse() const { return !(loss <= baseline_loss + margin); }
   bool is_significantly_better() const { return loss < baseline_loss - margin; }
+  bool refutes_baseline() const {
+    return loss < baseline_loss - std::min(margin, likelihood_margin);
+  }
   // Whether uneven weights leave it open that the model is over 10% worse than the baseline.
   bool is_inconclusive() const;
 };
@@ -47,8 +55,7 @@ struct HeldOutComparison {
 
   // Whether the rows show that the labels have a signal, of which --init-model has less.
   bool supersedes_initial_model() const {
-    return regression && regression->change.is_significantly_better() &&
-           constant.is_significantly_better();
+    return regression && regression->change.refutes_baseline() && constant.refutes_baseline();
   }
 };
 

@@ -341,6 +341,35 @@ TEST(DivergenceTest, JudgesTheRecentLossAgainstTheInitialOne) {
   }
 }
 
+TEST(LossComparisonTest, RefutesConstantOnlyIfLabelsFollowPredictions) {
+  constexpr int kTrialCount = 500;
+  std::mt19937_64 generator(1);
+  // Returns the number of trials that refute the constant, and of those beyond the whole margin.
+  const auto count_results = [&](double score_stddev, bool is_shuffled) {
+    std::pair<int, int> counts;
+    for (int trial = 0; trial < kTrialCount; ++trial) {
+      LossAccumulator losses(pb::MODEL_LR);
+      for (int row = 0; row < 2000; ++row) {
+        const double score = std::normal_distribution(-1.5, score_stddev)(generator);
+        const double prediction = 1 / (1 + std::exp(-score));
+        losses.add_example(static_cast<float>(prediction),
+                           std::bernoulli_distribution(is_shuffled ? 0.19 : prediction)(generator),
+                           std::lognormal_distribution<float>(0, 1)(generator));
+      }
+      const LossComparison comparison = losses.compare_with_constant();
+      counts.first += comparison.refutes_baseline();
+      counts.second += comparison.is_significantly_better();
+    }
+    return counts;
+  };
+  for (const double score_stddev : {0.1, 0.3, 0.6}) {
+    EXPECT_LE(count_results(score_stddev, /*is_shuffled=*/true).first, 2) << score_stddev;
+  }
+  const auto [refuted_count, better_count] = count_results(0.6, /*is_shuffled=*/false);
+  EXPECT_GT(refuted_count, 0.9 * kTrialCount);
+  EXPECT_LT(better_count, 0.7 * kTrialCount);
+}
+
 TEST(InitModelClocksTest, ScoresLargeModelOnlyOnRequest) {
   pb::ModelMetadata metadata;
   (*metadata.mutable_job_settings())["reports-predictions"] = "true";
