@@ -25,6 +25,8 @@ The longest reassignment in the simulation, with 24 of 36 workers lost at 12 dif
 
 In the runs of 10 s, each lost worker had also been granted its next unit, so the 12 survivors had 48 units to repeat.
 
+On real processes, the last lost unit of four waves started after 3.8 to 5.5 s, with 0 to 5 new units before it. Without the fix it was 7.8 to 9.7 s and 9 to 16 units; that run stayed under 10 s.
+
 **Wrong guess:** that the 32 s came from units that were assigned to dead workers until they were suspects. Withdrawing the losses of unacknowledged reads changed no figure, and was not kept.
 
 **Cost:** more reads of one split after a mass revocation.
