@@ -12,6 +12,9 @@ constexpr double kMaxLengthRatio = 16;
 // The runs of a job that prefetches its pulls hide each other's exchanges, so only their fixed
 // bytes limit how short they are.
 constexpr double kMaxPrefetchedLengthRatio = 4;
+// In such a job, the runs that wait for servers, for each worker that computes. With fewer than
+// one, runs are longer and cost the servers less. See journal/deep-night-speed.md.
+constexpr double kPrefetchedRunsPerWorker = 1.0 / 3;
 // Below this compute time, a run's fixed costs outweigh what more workers in parallel gain.
 constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 // The least compute time for which part of a split is worth a read of its own.
@@ -54,9 +57,12 @@ int64_t RunLengths::choose_run_length(const WorkerState& worker, UnitIndex index
                                                              : progress_.get_in_flight_limit()),
                                      static_cast<double>(clock_window_size));
   // Besides those that compute, one attempt of each worker is pushing.
+  const double waiting_run_count =
+      static_cast<double>(fleet_.get_trainer_count()) *
+      (progress_.get_spec().max_pipeline_depth() > 0 ? kPrefetchedRunsPerWorker : 1);
   const double share =
       std::min(context_.timing.get_relative_speed(worker) /
-                   static_cast<double>(fleet_.get_slot_count() + fleet_.get_trainer_count()),
+                   (static_cast<double>(fleet_.get_slot_count()) + waiting_run_count),
                1.0);
   const base::Duration unit_time = progress_.is_loading()
                                        ? progress_.get_emulated_time()

@@ -250,8 +250,9 @@ void apply_schedule(const Schedule& schedule, bool has_runs, pb::JobSpec& spec) 
   constexpr double kRampFraction = 1;
   // The ramp starts at the limit divided by this.
   constexpr uint64_t kMaxRampRatio = 4;
-  // Longer runs lengthen every round, and leave the ramp to one worker. See journal/deep-fleet.md.
-  constexpr double kMaxRunRowCount = 17000;
+  // Longer runs lengthen every round, and leave the ramp to few workers. See
+  // journal/deep-night-speed.md.
+  constexpr double kMaxRunRowCount = 34000;
   const double unit_count = static_cast<double>(spec.clock_count()) * spec.partition_count();
   const auto divide_units = [&](double part_count) {
     return static_cast<uint32_t>(std::max(std::round(unit_count / part_count), 1.0));

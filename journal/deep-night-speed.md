@@ -1,0 +1,10 @@
+# The deep night in 0.6.0
+
+## Questions for a fleet
+
+[The earlier nights](deep-night-time.md) left both sides a third idle. With 50% more rows in flight the rate stayed the same, which suggests that the slowest server is saturated, and not just late.
+
+1. When the gradient is faster, what limits the rate: the servers' CPU time, their links, or the rows in flight? Where does a real server's CPU time go, its tunnel included?
+2. Within the same limit on rows in flight, are fewer and longer runs faster? They have fewer distinct keys and dense layers for each example, but overlap less on a worker.
+
+One machine has no links, and too few cores. A quarter of the fleet has the night's load on each machine: 6 servers and 44 workers of 4 cores.
