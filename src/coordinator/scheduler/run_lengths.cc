@@ -12,9 +12,11 @@ constexpr double kMaxLengthRatio = 16;
 // The runs of a job that prefetches its pulls hide each other's exchanges, so only their fixed
 // bytes limit how short they are.
 constexpr double kMaxPrefetchedLengthRatio = 4;
-// In such a job, the runs that wait for servers, for each worker that computes. With fewer than
-// one, runs are longer and cost the servers less. See journal/deep-night-speed.md.
-constexpr double kPrefetchedRunsPerWorker = 1.0 / 3;
+// In such a job, a large fleet has fewer runs that wait for servers than workers. Its runs are then
+// longer, and cost the servers less. A small fleet would lose its overlap, and does not load them.
+// See journal/deep-night-speed.md.
+constexpr double kMinWaitingRunCount = 8;
+constexpr double kWaitingRunsPerWorker = 1.0 / 3;
 // Below this compute time, a run's fixed costs outweigh what more workers in parallel gain.
 constexpr base::Duration kMinRunTime = std::chrono::milliseconds(80);
 // The least compute time for which part of a split is worth a read of its own.
@@ -57,9 +59,11 @@ int64_t RunLengths::choose_run_length(const WorkerState& worker, UnitIndex index
                                                              : progress_.get_in_flight_limit()),
                                      static_cast<double>(clock_window_size));
   // Besides those that compute, one attempt of each worker is pushing.
-  const double waiting_run_count =
-      static_cast<double>(fleet_.get_trainer_count()) *
-      (progress_.get_spec().max_pipeline_depth() > 0 ? kPrefetchedRunsPerWorker : 1);
+  auto waiting_run_count = static_cast<double>(fleet_.get_trainer_count());
+  if (progress_.get_spec().max_pipeline_depth() > 0) {
+    waiting_run_count = std::min(waiting_run_count,
+                                 kMinWaitingRunCount + kWaitingRunsPerWorker * waiting_run_count);
+  }
   const double share =
       std::min(context_.timing.get_relative_speed(worker) /
                    (static_cast<double>(fleet_.get_slot_count()) + waiting_run_count),
