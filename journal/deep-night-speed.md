@@ -8,3 +8,5 @@
 2. Within the same limit on rows in flight, are fewer and longer runs faster? They have fewer distinct keys and dense layers for each example, but overlap less on a worker.
 
 One machine has no links, and too few cores. A quarter of the fleet has the night's load on each machine: 6 servers and 44 workers of 4 cores.
+3. With the faster gradient and servers, how long should a run be, and what does a pull gain if it need not wait for its worker's latest commit? Both depend on the fan-out, so this needs half of the fleet.
+4. Do the 8-bit forward pass and the longer runs keep the log-loss of 750M rows with higher-order terms? One machine cannot train that many.
