@@ -46,7 +46,7 @@ std::function<void(FleetOptions&)> use_deep_night(protocol::Clock clock_count,
     pb::SchedulingSpec& scheduling = options.scheduling;
     scheduling.mutable_split_unit_counts()->Clear();
     scheduling.mutable_split_unit_counts()->Resize(kSplitCount, kSplitUnitCount);
-    scheduling.set_max_run_length(11);
+    scheduling.set_max_run_length(23);
     scheduling.set_max_pipeline_depth(1);
     scheduling.set_max_units_in_flight(4096);
     scheduling.set_min_units_in_flight(1024);

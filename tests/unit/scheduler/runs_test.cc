@@ -63,20 +63,30 @@ TEST(RunsTest, RunsStayWithinTheLimitOnUnitsInFlight) {
   EXPECT_GT(fleet.get_worker(0).max_granted_run_length, 1);
 }
 
-TEST(RunsTest, PrefetchedRunsAreAShareOfTheLimitAlthoughExchangesAreLonger) {
-  FleetOptions options = make_submitter_options(12);
+// The limit on units in flight is ten for each worker.
+double measure_prefetched_run_length(uint32_t worker_count, base::Duration run_time) {
+  FleetOptions options = make_submitter_options(worker_count);
+  options.scheduler.run_time = run_time;
   options.scheduling.set_max_pipeline_depth(1);
   options.scheduling.set_max_run_length(16);
-  options.scheduling.set_max_units_in_flight(12 * 2 * 5);
+  options.scheduling.set_max_units_in_flight(uint64_t{10} * worker_count);
   options.server_delay = 100ms;
   FleetSimulation fleet(options);
   fleet.run_for(5s);
   fleet.take_measurements();
   const uint64_t unit_count = fleet.get_status().committed_unit_count();
   fleet.run_for(20s);
-  EXPECT_NEAR(static_cast<double>(fleet.get_status().committed_unit_count() - unit_count) /
-                  static_cast<double>(fleet.take_measurements().committed_run_count),
-              5, 1);
+  return static_cast<double>(fleet.get_status().committed_unit_count() - unit_count) /
+         static_cast<double>(fleet.take_measurements().committed_run_count);
+}
+
+TEST(RunsTest, PrefetchedRunsAreAShareOfTheLimitAlthoughExchangesAreLonger) {
+  EXPECT_NEAR(measure_prefetched_run_length(12, kRunTime), 5, 1);
+}
+
+TEST(RunsTest, OnlyALargeFleetHasFewerThanTwoPrefetchedRunsForEachWorker) {
+  EXPECT_NEAR(measure_prefetched_run_length(4, 1s), 5, 0.5);
+  EXPECT_NEAR(measure_prefetched_run_length(200, 1s), 7, 0.5);
 }
 
 TEST(RunsTest, PrefetchingWorkerGetsItsNextRunAtOnceUnlessItIsLate) {
