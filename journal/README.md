@@ -198,3 +198,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [Review of the servers' fixes for 0.6.0](review-of-servers-0.6.0.md)
 - [What remains to be checked in 0.6.0](state-of-0.6.0.md)
 - [The cluster tests with slow syncs](slow-syncs.md)
+- [The deep night in 0.6.0](deep-night-speed.md)
+- [An eviction for slowness must pay](eviction-trials.md)
+- [The duration of a replay](replay-time.md)
+- [A deep job's servers: CPU time by part, and the tail of a pull](server-cpu-time.md)
+- [A worker is as slow as its whole attempt](slow-worker-links.md)
