@@ -9,7 +9,7 @@
 
 | Part | Rule |
 |---|---|
-| One verdict | At most one in a second, against the machine with the highest excess. It covers the whole zone if most of that zone's machines are slow or evicted, and half of all machines remain. |
+| One verdict | At most one in a second, against the machine with the highest excess. It covers the whole zone if most of that zone's machines are slow or on probation, and half of all machines remain. |
 | Trial | A verdict has paid once all replicas are synced, 2 s have passed, and the rate since exceeds the rate during the waits by an eighth. |
 | Backoff | Until then each eviction doubles the excess that the next needs: 0.9, 1.8, 3.6 and at most 7.2 s. It halves each minute, and survives a failover. Lost and unreachable servers need no excess. |
 | Common work | A server reports its recovery, the bytes behind which its WAL waits during a checkpoint, and its disk's speed. It is excused while those bytes explain the wait at half of the median speed. The waits for it are subtracted from those for the others. |

@@ -9,11 +9,11 @@
 On 24 machines, the eight servers of a zone with links of 200 Mbit/s were evicted 25 times in 30 s. Each had its own verdict, and returned after 4 s of punctual heartbeats, which any idle link delivers.
 Most of the rate was lost to [that zone's workers](slow-link-workers-hold-the-fleet.md).
 
-The zone is now [evicted as a whole](../eviction-trials.md), after 1.6 s. It returns after 16 s, and after 64 s from then on. Nine servers on one machine, with 180 units/s before the fault and 120 without the zone; one run each:
+The zone is now [evicted as a whole](../eviction-trials.md), after 1.6 s. It returns after 16 s, and after 64 s from then on. Nine servers on one machine, with 180 units/s before the fault and 120 without the zone:
 
 | Slow links | Units/s before | With the new evictions | And with the workers' fix |
 |---|---|---|---|
-| The zone's servers and workers | 44 | 48 | 92 |
+| The zone's servers and workers | 44 | 48 | 106, 112 |
 | Only its servers | | 169 | |
 
-92 units/s are 77% of the rate without the zone, and so miss the aim of 80%. The 25 s of that measurement include the zone's first return.
+The measurement includes the zone's first return. It gave 92 units/s while each returning machine needed its own verdict; now one ends the return of the whole zone.

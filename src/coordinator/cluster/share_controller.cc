@@ -152,7 +152,9 @@ void ShareController::record_delays(const Interval& interval) {
     const ServerObservation& observation = interval.observations[server_id];
     if (observation.is_lost) continue;
     RecentStall& peak_delay = servers_[server_id].peak_delay;
-    peak_delay.add_sample(base::to_seconds(observation.delay), interval.duration);
+    // A failover delays the first reports of all servers.
+    if (!is_in_outage_)
+      peak_delay.add_sample(base::to_seconds(observation.delay), interval.duration);
     peak_delays[server_id] = peak_delay.get_seconds();
   }
   const base::Duration min_stall =
@@ -272,8 +274,7 @@ void ShareController::judge_slowest_server(const Interval& interval) {
   const bool is_severe = severity >= kMinEvictedSeverity;
   if (!is_severe && !interval.is_fully_synced) return scores_.reset_score(slowest_id);
   const bool was_evicted = slowest.fault_count > 1;
-  const bool is_returning = was_evicted && slowest.share < 1;
-  const bool is_eviction = is_severe || ((is_intermittent(slowest) || is_returning) &&
+  const bool is_eviction = is_severe || ((is_intermittent(slowest) || is_on_probation(slowest)) &&
                                          !interval.observations[slowest_id].lacks_capacity);
   if (is_eviction) {
     const pb::ShardMap::Server& location = interval.map.servers(slowest_id);
@@ -304,14 +305,15 @@ void ShareController::judge_slowest_server(const Interval& interval) {
   trial_.start((1 - severity) * scores_.get_normal_rate(), is_eviction, update_time_);
 }
 
-// Requires that most of its machines are slow or evicted, and that the job can do without it.
+// Requires that most of its machines are slow or on probation, and that the job can do without it.
 bool ShareController::is_zone_slow(const std::string& zone, const Interval& interval) const {
   const auto count_if = [&](const auto& is_counted) {
     return count_machines(interval.map, interval.observations, is_counted);
   };
   const auto is_in_zone = [&](auto id) { return interval.map.servers(id).zone() == zone; };
   const size_t slow_count = count_if([&](auto id) {
-    return is_in_zone(id) && (is_evicted(id) || get_suspicion(id) >= kMinSharedSuspicion);
+    return is_in_zone(id) &&
+           (is_on_probation(servers_[id]) || get_suspicion(id) >= kMinSharedSuspicion);
   });
   const size_t remaining_count =
       count_if([&](auto id) { return !is_in_zone(id) && !is_evicted(id); });

@@ -130,6 +130,10 @@ class ShareController {
   ServerActivity take_activity(protocol::ServerId server_id, const Interval& interval);
   // A queue delays heartbeats too, but leaves no gaps between them.
   static bool is_intermittent(const Server& server) { return server.stall_count > 1; }
+  // It is evicted, or has yet to get its whole share back.
+  static bool is_on_probation(const Server& server) {
+    return server.fault_count > 1 && server.share < 1;
+  }
   void add_fault(Server& server, int min_fault_count) const;
   void evict_server(protocol::ServerId server_id, int min_fault_count, std::string_view reason);
   double get_suspicion(protocol::ServerId server_id) const;

@@ -217,6 +217,16 @@ TEST_F(ShareControllerWithZonesTest, AZoneIsEvictedAsAWholeIfMostOfItsMachinesAr
   EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 4, 7}));
 }
 
+TEST_F(ShareControllerWithZonesTest, OneSlowMachineEndsTheReturnOfItsEvictedZone) {
+  set_zones(9, 3);
+  block_job({1, 4, 7}, 1s);
+  std::ranges::fill(servers, ServerObservation());
+  run_for(17s);
+  ASSERT_TRUE(list_evicted_servers().empty());
+  block_job({4}, 1s);
+  EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 4, 7}));
+}
+
 TEST_F(ShareControllerWithZonesTest, OneSlowMachineDoesNotEvictItsZone) {
   set_zones(9, 3);
   block_job({4}, 10s);
