@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <cstdlib>
 #include <fstream>
@@ -41,12 +42,20 @@ void retain_whole_heap() {
 
 void configure_worker_memory() {
   if (!base::has_address_space_limit()) return retain_whole_heap();
-  mallopt(M_ARENA_MAX, 1);
   set_heap_retention(false);
+  reduce_address_space();
+}
+
+// Each arena of malloc reserves 64 MiB of address space when a new thread first allocates, and its
+// peak size counts against RLIMIT_DATA even after a trim. So does the stack of an idle thread.
+void reduce_address_space() {
+  mallopt(M_ARENA_MAX, 1);
   constexpr size_t kStackSize = 2 << 20;  // glibc's default if RLIMIT_STACK is unlimited.
   pthread_attr_t attributes;
   pthread_attr_init(&attributes);
-  pthread_attr_setstacksize(&attributes, kStackSize);
+  size_t default_size = kStackSize;
+  pthread_attr_getstacksize(&attributes, &default_size);
+  pthread_attr_setstacksize(&attributes, std::min(default_size, kStackSize));
   pthread_setattr_default_np(&attributes);
   pthread_attr_destroy(&attributes);
 }

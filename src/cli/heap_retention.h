@@ -19,4 +19,7 @@ void retain_whole_heap();
 // untouched stack pages, so it then reduces both. Must precede the worker's threads.
 void configure_worker_memory();
 
+// Makes later threads share one heap, and have small stacks.
+void reduce_address_space();
+
 }  // namespace spotps::cli

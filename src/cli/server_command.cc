@@ -49,12 +49,6 @@ double measure_thread_seconds() {
                           std::chrono::nanoseconds(time.tv_nsec));
 }
 
-// Each arena of malloc reserves 64 MiB of address space when a new thread first allocates, and its
-// peak size counts against RLIMIT_DATA even after a trim.
-void limit_heap_arenas() {
-  if (base::has_address_space_limit()) mallopt(M_ARENA_MAX, 1);
-}
-
 // Each thread has 3 file descriptors.
 size_t count_data_threads(const server::ServerOptions& options) {
   return std::max(1U, std::min(options.compute_pool.thread_count, options.descriptor_limit / 512));
@@ -116,7 +110,7 @@ Result<server::ServerOptions> complete_options(const ServerArguments& arguments,
 }
 
 Status run_server(const ServerArguments& arguments) {
-  limit_heap_arenas();
+  if (base::has_address_space_limit()) reduce_address_space();
   // Until then, a write that waits counts as a slow disk.
   constexpr std::chrono::seconds kDescriptorTimeout(30);
   const auto file_system = base::make_posix_file_system(kDescriptorTimeout);

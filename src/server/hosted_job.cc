@@ -90,6 +90,7 @@ Status HostedJob::dispatch_request(const Request& request) {
 void HostedJob::end(base::Task on_idle) {
   catch_up_.close_connections();
   slice_fetcher_.close_connections();
+  exports_.abort_all_uploads({ErrorCode::kAborted, "the job has ended"});
   context_.end_job(std::move(on_idle));
 }
 

@@ -57,6 +57,11 @@ void NodeContext::run_in_background(BlockingWork work, base::Task completion) {
       });
 }
 
+void NodeContext::run_detached(base::Task work, base::Task completion) {
+  if (!is_stopped())
+    executor_.run_in_background(std::move(work), skip_if_stopped(std::move(completion)));
+}
+
 void NodeContext::run_with_retries(BlockingWork work, base::Task completion) {
   start_attempt(std::make_shared<BlockingWork>(std::move(work)), std::move(completion),
                 rpc::kHeartbeatInterval);

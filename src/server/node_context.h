@@ -43,6 +43,10 @@ class NodeContext {
   // succeeds, so it must be idempotent. A missing file still stops the node.
   void run_with_retries(BlockingWork work, base::Task completion);
 
+  // For work that can hang, such as a write to another file system. The job's end does not wait
+  // for it, so it shares ownership of all that it uses.
+  void run_detached(base::Task work, base::Task completion);
+
   // A compute task may outlive this context, so it shares ownership of all that it uses.
   const ComputePool& get_compute_pool() const { return options_.compute_pool; }
   // Returns an equivalent of post for compute tasks, which may outlive a job's context.

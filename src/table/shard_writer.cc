@@ -1,5 +1,6 @@
 #include "table/shard_writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/hash.h"
@@ -84,8 +85,6 @@ class ShardWriter::PartWriter {
   void abort_upload() {
     if (file_) file_->abort_upload();
   }
-
-  bool has_open_file() const { return file_ != nullptr; }
 
   Result<pb::ModelPart> finish() {
     if (!file_) return part_.row_count() == 0 ? pb::ModelPart() : part_;
@@ -177,9 +176,12 @@ Status ShardWriter::append_to_part(uint32_t part_index, std::span<const std::byt
 }
 
 Status ShardWriter::finish_tables_before(uint32_t table_index) {
-  for (const auto& [index, writer] : parts_) {
-    if (index % tables_.size() >= table_index || !writer->has_open_file()) continue;
-    RETURN_IF_ERROR(writer->finish().status());
+  const uint32_t table_count = tables_.size();
+  for (; finished_table_count_ < std::min(table_index, table_count); ++finished_table_count_) {
+    for (const uint32_t index : {finished_table_count_, table_count + finished_table_count_}) {
+      const auto part = parts_.find(index);
+      if (part != parts_.end()) RETURN_IF_ERROR(part->second->finish().status());
+    }
   }
   return {};
 }

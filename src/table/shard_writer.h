@@ -88,6 +88,7 @@ class ShardWriter {
   const std::string name_suffix_;
   const bool keeps_all_rows_;
   Totals totals_;
+  uint32_t finished_table_count_ = 0;
   std::map<uint32_t, std::unique_ptr<PartWriter>> parts_;  // Those that have records.
 };
 

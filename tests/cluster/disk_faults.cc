@@ -10,7 +10,9 @@
 // has made durable to "out.synced". With $DISK_IS_BUFFERED, O_DIRECT and sync_file_range do
 // nothing, so that a write stays in the page cache until it is synced. With $DISK_FAILS_ONE_READ,
 // the first read of a whole page of a checkpoint fails with EIO. While the fault directory has a
-// file named "hang-replay", reads of a whole page of the WAL block.
+// file named "hang-replay", reads of a whole page of the WAL block. With one named
+// "hang-part-write" or "hang-part-unlink", that call blocks for a part of a model, and creates the
+// file NAME.blocked.
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -40,6 +42,12 @@ bool is_disk_buffered() { return std::getenv("DISK_IS_BUFFERED") != nullptr; }
 void block_during_fault(const char* name) {
   constexpr useconds_t kPollIntervalMicroseconds = 10'000;
   while (is_fault_active(name)) usleep(kPollIntervalMicroseconds);
+}
+
+void block_call_for_part(const std::string& name, const std::filesystem::path& path) {
+  if (path.extension() != ".npy" || !is_fault_active(name.c_str())) return;
+  const std::ofstream marker(std::getenv("DISK_FAULT_DIRECTORY") + ("/" + name + ".blocked"));
+  block_during_fault(name.c_str());
 }
 
 std::filesystem::path read_descriptor_path(int descriptor) {
@@ -147,11 +155,17 @@ extern "C" int sync_file_range(int descriptor, off64_t offset, off64_t size, uns
 extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   const auto path = read_descriptor_path(descriptor);
   delay_write(path, size);
+  block_call_for_part("hang-part-write", path);
   if (!is_fault_active("full") && !exceeds_free_space(path, offset + size)) {
     return syscall(SYS_pwrite64, descriptor, data, size, offset);
   }
   errno = ENOSPC;
   return -1;
+}
+
+extern "C" int unlink(const char* path) noexcept {
+  block_call_for_part("hang-part-unlink", path);
+  return unlinkat(AT_FDCWD, path, 0);
 }
 
 extern "C" ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/saturating.h"
 #include "net/connection_limits.h"
 #include "protocol/row_layout.h"
 #include "protocol/shard_map.h"
@@ -11,6 +12,14 @@ namespace {
 
 double compute_ratio(uint64_t capacity_bytes, uint64_t replica_bytes) {
   return replica_bytes == 0 ? INFINITY : static_cast<double>(capacity_bytes) / replica_bytes;
+}
+
+// A server without a replica does not know how much space the rewriting of one takes.
+uint64_t compute_disk_capacity(const pb::ServerResources& resources, ReplicaSize size) {
+  const bool lacks_checkpoint_space =
+      resources.has_checkpoint_space_bytes() && resources.checkpoint_space_bytes() == 0;
+  return base::subtract_saturating(resources.disk_capacity_bytes(),
+                                   lacks_checkpoint_space ? size.disk_bytes : 0);
 }
 
 }  // namespace
@@ -54,8 +63,9 @@ std::vector<double> estimate_shard_weights(std::span<const ServerHealth> servers
 
 double count_fitting_replicas(const pb::ServerResources& resources, ReplicaSize size,
                               double utilization) {
-  const double ratio = std::min(compute_ratio(resources.memory_capacity_bytes(), size.memory_bytes),
-                                compute_ratio(resources.disk_capacity_bytes(), size.disk_bytes));
+  const double ratio =
+      std::min(compute_ratio(resources.memory_capacity_bytes(), size.memory_bytes),
+               compute_ratio(compute_disk_capacity(resources, size), size.disk_bytes));
   return utilization * ratio;
 }
 
@@ -89,7 +99,7 @@ std::string describe_requirement(std::span<const ServerHealth> servers, double r
     const pb::ServerResources& resources = server.report.resources();
     const bool is_limited_by_memory =
         compute_ratio(resources.memory_capacity_bytes(), size.memory_bytes) <
-        compute_ratio(resources.disk_capacity_bytes(), size.disk_bytes);
+        compute_ratio(compute_disk_capacity(resources, size), size.disk_bytes);
     memory_majority += is_limited_by_memory ? 1 : -1;
   }
   const uint64_t replica_bytes = memory_majority >= 0 ? size.memory_bytes : size.disk_bytes;

@@ -139,6 +139,18 @@ void CatchUp::start_transfer(const std::shared_ptr<Replica>& replica) {
   request_chunk(*transfer);
 }
 
+// Transfers start in the order of their shards, so the next ones are usually found at once.
+void CatchUp::start_next_transfers(protocol::ShardId finished_shard) {
+  const ReplicaSet::ReplicaMap& replicas = replicas_.get_replicas();
+  auto entry = replicas.upper_bound(finished_shard);
+  for (size_t count = 0; count < replicas.size(); ++count, ++entry) {
+    if (transfers_.size() >= context_.get_options().max_transfer_count) return;
+    if (entry == replicas.end()) entry = replicas.begin();
+    const auto& [shard, replica] = *entry;
+    if (shard != finished_shard && replicas_.needs_copy(*replica)) start_transfer(replica);
+  }
+}
+
 void CatchUp::query_holders(const std::vector<protocol::ShardId>& shards) {
   const pb::ShardMap& map = replicas_.get_log().get_state().get_shard_map();
   std::map<protocol::ServerId, pb::ReplicaQuery> queries;
@@ -232,10 +244,7 @@ void CatchUp::finish_chunk(const std::shared_ptr<Transfer>& transfer,
   if (reply.is_last_chunk()) {
     transfer->completed_position = {reply.applied_index(), reply.applied_hash()};
     advance_transfers();
-    for (const auto& [shard, replica] : replicas_.get_replicas()) {
-      if (replica != transfer->replica && replicas_.needs_copy(*replica)) start_transfer(replica);
-    }
-    return;
+    return start_next_transfers(transfer->replica->get_shard());
   }
   transfer->request.set_request_id(++last_request_id_);
   pb::ShardCopyRequest& request = *transfer->request.mutable_shard_copy_request();
@@ -259,7 +268,7 @@ void CatchUp::install_copy(const Transfer& transfer, protocol::LogPosition posit
   spdlog::debug("installed shard {} at log index {} from server {}", replica.get_shard(),
                 position.index, transfer.source);
   replicas_.install_rows(replica, transfer.rows, position);
-  replicas_.apply_batches();
+  replicas_.schedule_batches();
 }
 
 void CatchUp::close_connections() {

@@ -53,6 +53,7 @@ class CatchUp {
   uint64_t get_source_bytes(const Replica& replica, protocol::ServerId source) const;
   bool has_memory_for_transfer(const Replica& replica, protocol::ServerId source) const;
   void start_transfer(const std::shared_ptr<Replica>& replica);
+  void start_next_transfers(protocol::ShardId finished_shard);
   void query_holders(const std::vector<protocol::ShardId>& shards);
   bool is_request_lost(const Transfer& transfer) const;
   void request_chunk(Transfer& transfer);

@@ -111,7 +111,7 @@ void CheckpointManager::load_checkpoint(const std::shared_ptr<Replica>& replica)
         if (!loaded.ok()) {
           spdlog::warn("{}; shard {} must be copied from another server", loaded.status().message(),
                        shard);
-          replica->record_damaged_checkpoint();
+          replica->record_damaged_files();
           return finish_operation(shard);
         }
         if (!verify_position_(loaded->position)) return;

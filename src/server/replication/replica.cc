@@ -28,8 +28,8 @@ void Replica::start_recovery() {
   min_checkpoint_index_ = 0;
 }
 
-void Replica::record_damaged_checkpoint() {
-  had_damaged_checkpoint_ = true;
+void Replica::record_damaged_files() {
+  had_damaged_files_ = true;
   min_checkpoint_index_ = log_.get_last_index();
 }
 

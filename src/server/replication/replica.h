@@ -51,9 +51,10 @@ class Replica {
   // Its checkpoint is loaded, or it has none. It applies the WAL as that is read.
   void start_replay() { is_loading_ = false; }
   void finish_recovery() { is_recovering_ = false; }
-  // Its checkpoint cannot be loaded. The files stay until it has the rows of another server.
-  void record_damaged_checkpoint();
-  bool had_damaged_checkpoint() const { return had_damaged_checkpoint_; }
+  // Its checkpoint cannot be loaded, or its replay cannot pass a damaged record of the WAL. The
+  // files stay until it has the rows of another server.
+  void record_damaged_files();
+  bool had_damaged_files() const { return had_damaged_files_; }
 
   // True if it cannot apply the next batch, for lack of a slice or of the batch itself.
   bool is_stalled() const;
@@ -68,6 +69,7 @@ class Replica {
 
   // True if the log has its next batch, and no checkpoint is still to be loaded.
   bool has_next_batch() const;
+  bool lacks_slice() const { return lacks_slice_; }
   void set_lacks_slice(bool lacks_slice) { lacks_slice_ = lacks_slice; }
 
   // The size of the rows that it is about to copy from another server, or 0.
@@ -102,7 +104,7 @@ class Replica {
   bool has_slice_source_ = false;
   bool is_recovering_ = false;
   bool is_loading_ = false;
-  bool had_damaged_checkpoint_ = false;  // At the start.
+  bool had_damaged_files_ = false;  // At the start.
   bool lacks_slice_ = false;
   uint64_t incoming_bytes_ = 0;
   // For each segment, the checkpoint index that includes all its applied slices.

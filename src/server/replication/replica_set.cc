@@ -23,6 +23,8 @@ constexpr uint64_t kMinDeferredBytes = uint64_t{32} << 10;
 constexpr uint64_t kSweepBacklogBytes = uint64_t{16} << 20;
 // Bounds the stages into which a request is split, because the search for a slice visits each.
 constexpr size_t kMaxStalledPartCount = 64;
+// Several times what apply_batches takes for a replica.
+constexpr base::Duration kApplyDelayPerReplica = std::chrono::microseconds(10);
 
 // Compute tasks can use rows after their job has ended.
 struct RowsWithSchema {
@@ -284,6 +286,14 @@ void ReplicaSet::apply_batches() {
   on_progress_();
 }
 
+void ReplicaSet::schedule_batches() {
+  if (std::exchange(are_batches_scheduled_, true)) return;
+  context_.post_after(std::ssize(replicas_) * kApplyDelayPerReplica, [this] {
+    are_batches_scheduled_ = false;
+    apply_batches();
+  });
+}
+
 protocol::LogIndex ReplicaSet::get_max_applied_index(const Replica& replica) const {
   return std::min(replica.is_recovering() ? verified_index_ : log_.get_last_index(),
                   snapshot_scans_.get_stop_index(replica));
@@ -315,9 +325,10 @@ std::vector<protocol::ShardId> ReplicaSet::remove_stalled_replicas(
     const protocol::ShardId shard = replica->get_shard();
     const bool lacks_slice = !can_all_apply && !can_apply_batch(batch, staged_, {&shard, 1});
     replica->set_lacks_slice(lacks_slice);
-    if (lacks_slice) std::erase(shards, shard);
     return lacks_slice;
   });
+  shards.resize(group.size());
+  std::ranges::transform(group, shards.begin(), &Replica::get_shard);
   return shards;
 }
 

@@ -74,8 +74,8 @@ class ReplicaSet {
   // The caller then calls apply_batches, so that many stages share a sweep.
   void add_stage_without_applying(protocol::AttemptId attempt_id, DurableStage added);
 
-  // The caller then calls apply_batches. The slice is in no WAL of this server, so its source keeps
-  // it until the replica is synced.
+  // The caller then calls schedule_batches. The slice is in no WAL of this server, so its source
+  // keeps it until the replica is synced.
   void add_fetched_slice(protocol::AttemptId attempt_id, protocol::Slice slice);
 
   // Ends the log-only state of all replicas if their slices exceed max_bytes, or if the memory
@@ -97,6 +97,9 @@ class ReplicaSet {
   // Queues the received batches on the replicas' executors. It queues a backlog piece by piece.
   // They wait there for the next read of the rows, or until they are worth a sweep of their own.
   void apply_batches();
+
+  // Calls apply_batches soon. That visits all replicas, so the events of single ones share a call.
+  void schedule_batches();
 
   // Has compute threads apply the queued batches. Call it periodically.
   void start_sweeps();
@@ -152,6 +155,7 @@ class ReplicaSet {
   protocol::LogIndex recovered_index_ = 0;
   protocol::LogIndex verified_index_ = 0;
   bool has_blocked_replica_ = false;
+  bool are_batches_scheduled_ = false;
   uint64_t copied_shard_count_ = 0;
   uint64_t deferred_bytes_ = 0;  // Queued on a replica since start_sweeps.
   uint64_t queued_bytes_ = 0;    // On all replicas.

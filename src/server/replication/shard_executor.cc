@@ -1,5 +1,6 @@
 #include "server/replication/shard_executor.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace spotps::server {
@@ -96,6 +97,9 @@ void ShardExecutor::run_pass(std::vector<Entry>& entries, std::unique_lock<std::
 
 void ShardExecutor::run_entries() {
   const bool is_attached = sweep_.get_deferred_step_count() == 0;
+  // A measurement visits all tables, and a scan has a chunk for each.
+  const bool changes_sizes =
+      running_entries_.empty() || std::ranges::any_of(running_entries_, &Entry::changes_sizes);
   const auto end = running_entries_.end();
   auto next = running_entries_.begin();
   while (next != end) {
@@ -123,7 +127,7 @@ void ShardExecutor::run_entries() {
     for (; next != end && next->row_task; ++next) next->row_task(*rows_);
   }
   running_entries_.erase(running_entries_.begin(), next);
-  if (is_attached) {
+  if (is_attached && changes_sizes) {
     const Sizes sizes = measure_sizes();
     const std::scoped_lock lock(mutex_);
     sizes_ = sizes;
@@ -175,7 +179,7 @@ void ShardExecutor::run_windowed_operations() {
 }
 
 void ShardExecutor::post_task(RowTask task) {
-  queue_task(std::move(task));
+  queue_entry({.row_task = std::move(task), .changes_sizes = false});
   schedule_queued_tasks();
 }
 

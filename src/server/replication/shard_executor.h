@@ -72,7 +72,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   // Has a compute thread call run_queued_tasks.
   void schedule_queued_tasks();
 
-  // Queues task and has a compute thread run it.
+  // Queues task, which changes no row, and has a compute thread run it.
   void post_task(RowTask task);
 
   // Returns the shortest prefix that a later overtaking read can see, once batches have been swept.
@@ -91,6 +91,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
     std::shared_ptr<SweepTask> sweep_task;  // Null if row_task is set.
     size_t part_index = 0;
     RowTask row_task;
+    bool changes_sizes = true;
   };
 
   void queue_entry(Entry entry);

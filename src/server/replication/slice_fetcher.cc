@@ -26,7 +26,15 @@ void SliceFetcher::request_missing_slices() {
     }
     fetch.has_reached_tail |=
         fetch.tail_index != 0 && replica->get_applied_index() >= fetch.tail_index;
-    if (!fetch.source && context_.now() >= fetch.retry_time) send_request(fetch);
+    request_slices_if_due(fetch);
+  }
+}
+
+void SliceFetcher::request_slices_if_due(Fetch& fetch) {
+  const Replica& replica = *fetch.replica;
+  if (!fetch.source && context_.now() >= fetch.retry_time && replicas_.contains_replica(replica) &&
+      replica.is_stalled() && may_fetch(replica)) {
+    send_request(fetch);
   }
 }
 
@@ -135,12 +143,12 @@ void SliceFetcher::handle_reply(net::ConnectionId connection, const pb::Message&
     spdlog::warn("discarding slices of shard {}: {}", slices.shard(), status.message());
   if (!status.ok() || slices.attempt_ids().empty()) {
     record_failure(fetch);
-    return request_missing_slices();
+    return request_slices_if_due(fetch);
   }
   fetch.failure_count = 0;
   fetch.has_no_source = false;
   fetch.replica->set_has_slice_source(true);
-  replicas_.apply_batches();
+  replicas_.schedule_batches();
 }
 
 Status SliceFetcher::add_slices(const pb::SliceReply& reply, const base::Buffer& payload) {

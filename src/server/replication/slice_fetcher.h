@@ -60,6 +60,7 @@ class SliceFetcher {
   bool may_fetch(const Replica& replica) const;
   std::vector<protocol::ServerId> list_sources(protocol::ShardId shard) const;
   pb::SliceRequest list_missing_slices(const Replica& replica) const;
+  void request_slices_if_due(Fetch& fetch);
   void send_request(Fetch& fetch);
   Status add_slices(const pb::SliceReply& reply, const base::Buffer& payload);
   void record_failure(Fetch& fetch);

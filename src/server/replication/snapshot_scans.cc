@@ -55,7 +55,7 @@ std::unique_ptr<ShardScan> SnapshotScans::take_scan(protocol::ShardId shard,
 void SnapshotScans::run_maintenance() {
   if (position_.index == 0) return;
   if (context_.now() - renewal_time_ > rpc::kReassignmentDeadline) return end_snapshot();
-  if (memory_.get_grantable_bytes() >= min_free_bytes_) return;
+  if (memory_.get_grantable_bytes() >= min_free_bytes_ && !memory_.is_exhausted()) return;
   spdlog::warn("abandoning the snapshot at log index {}: the free memory has fallen below {} MiB",
                position_.index, min_free_bytes_ >> 20);
   end_snapshot();

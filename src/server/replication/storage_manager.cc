@@ -23,7 +23,7 @@ StorageManager::StorageManager(NodeContext& context, ReplicaSet& replicas,
            [this] { checkpoints_.continue_paced_writes(); }),
       checkpoints_(context, replicas, disk_budget_, wal_, job_directory,
                    std::bind_front(&StorageManager::verify_position, this),
-                   [this] { start_operations(); }) {}
+                   [this] { handle_finished_operation(); }) {}
 
 void StorageManager::start_recovery() {
   // The buffers of the recovery would fragment the heap between the rows.
@@ -83,9 +83,29 @@ void StorageManager::advance_recovery() {
     replicas_.set_recovered_index(wal_.get_replay().get_recovered_index());
     replicas_.apply_batches();
     replicas_.start_sweeps();
+    if (!wal_.get_replay().get_damaged_chunks().empty()) handle_wal_damage();
   }
   is_replay_waiting_ = !wal_.is_recovered() && save_replay_progress();
   continue_replay();
+}
+
+// A replica that lacks a damaged record keeps its later slices, so that it needs only the missing
+// ones from another server. If they outgrow the memory, the rest stay on disk until it is copied.
+void StorageManager::handle_wal_damage() {
+  const SegmentSet& damaged_chunks = wal_.get_replay().get_damaged_chunks();
+  foreign_segments_.insert(damaged_chunks.begin(), damaged_chunks.end());
+  const uint64_t staged_bytes = replicas_.get_staged_updates().get_byte_count();
+  const bool is_memory_full =
+      staged_bytes > std::min(context_.get_options().staged_bytes_budget,
+                              replicas_.get_memory().compute_catch_up_budget(staged_bytes, 0));
+  for (const auto& [shard, replica] : replicas_.get_replicas()) {
+    foreign_wal_shards_.insert(shard);
+    if (is_memory_full && replica->is_recovering() && replica->lacks_slice() &&
+        replica->get_applied_index() < wal_.get_replay().get_recovered_index() &&
+        !replica->had_damaged_files()) {
+      replica->record_damaged_files();
+    }
+  }
 }
 
 // The threshold grows with each round, so a long replay has few. A replay that may be
@@ -142,8 +162,7 @@ void StorageManager::recover_entry(const WalEntry& entry, SegmentNumber segment)
     return;
   }
   const auto is_foreign = [this](const protocol::Slice& slice) {
-    return !is_recovering(slice.shard) ||
-           replicas_.find_replica(slice.shard)->had_damaged_checkpoint();
+    return !is_recovering(slice.shard) || replicas_.find_replica(slice.shard)->had_damaged_files();
   };
   for (const protocol::Slice& slice : *slices) {
     if (!is_foreign(slice)) continue;
@@ -205,7 +224,7 @@ bool StorageManager::must_free_unused_files(protocol::ShardId shard) const {
   if (!needs_space() || std::cmp_greater_equal(shard, map.shards_size())) return false;
   // The map lists a lost server as synced, and a restart may be able to read the checkpoint.
   const Replica* const local_replica = replicas_.find_replica(shard);
-  if (local_replica != nullptr && local_replica->had_damaged_checkpoint() &&
+  if (local_replica != nullptr && local_replica->had_damaged_files() &&
       local_replica->get_applied_index() < local_replica->get_min_checkpoint_index()) {
     return false;
   }
@@ -275,6 +294,7 @@ void StorageManager::fill_report(pb::ServerReport& report) const {
       base::subtract_saturating(memory.compute_capacity_bytes(report.staged_bytes()),
                                 has_lacked_memory_ ? admission_.estimate_attempt_bytes() : 0));
   resources.set_disk_capacity_bytes(limits_.max_row_bytes);
+  resources.set_checkpoint_space_bytes(limits_.unfinished_checkpoint_bytes);
   resources.set_free_memory_bytes(memory.get_free_bytes());
   resources.set_free_disk_bytes(*free_disk_bytes_);
   *resources.mutable_stage_budget() = admission_.get_budget(limits_.max_undecided_bytes);
@@ -454,26 +474,40 @@ void StorageManager::start_operations() {
   start_due_checkpoints();
 }
 
+// start_operations visits all replicas, so it is not repeated for each of many due checkpoints.
+void StorageManager::handle_finished_operation() {
+  if (is_recovery_finished_ && !context_.is_stopped()) start_queued_checkpoints();
+  if (!is_recovery_finished_ || queued_shards_.empty()) start_operations();
+}
+
 void StorageManager::start_due_checkpoints() {
-  std::vector<std::shared_ptr<Replica>> due_replicas;
+  std::vector<std::pair<protocol::LogIndex, protocol::ShardId>> due_shards;
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
     if (!checkpoints_.is_busy(shard) && is_checkpoint_due(*replica))
-      due_replicas.push_back(replica);
+      due_shards.emplace_back(replica->get_checkpoint_index(), shard);
   }
-  std::ranges::stable_sort(due_replicas, {}, &Replica::get_checkpoint_index);
+  std::ranges::sort(due_shards);
+  queued_shards_.clear();
+  for (const auto& [checkpoint_index, shard] : due_shards) queued_shards_.push_back(shard);
+  start_queued_checkpoints();
+}
+
+void StorageManager::start_queued_checkpoints() {
   const double max_garbage_fraction = needs_space() ? 0 : limits_.max_garbage_fraction;
-  for (const std::shared_ptr<Replica>& replica : due_replicas) {
-    if (!checkpoints_.can_start_operation() ||
-        checkpoints_.get_write_count() >= limits_.max_checkpoint_count) {
-      return;
-    }
+  for (; !queued_shards_.empty() && checkpoints_.can_start_operation() &&
+         checkpoints_.get_write_count() < limits_.max_checkpoint_count;
+       queued_shards_.pop_front()) {
+    const auto entry = replicas_.get_replicas().find(queued_shards_.front());
+    if (entry == replicas_.get_replicas().end()) continue;
+    const auto& [shard, replica] = *entry;
+    if (checkpoints_.is_busy(shard) || !is_checkpoint_due(*replica)) continue;
     if (!checkpoints_.try_start_checkpoint(
             replica, max_garbage_fraction,
             /*keeps_spare=*/!limits_.is_limited_by_capacity && !export_progress_time_)) {
       continue;
     }
-    wal_due_shards_.erase(replica->get_shard());
-    replay_due_shards_.erase(replica->get_shard());
+    wal_due_shards_.erase(shard);
+    replay_due_shards_.erase(shard);
   }
 }
 

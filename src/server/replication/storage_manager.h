@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <set>
 
@@ -61,6 +62,7 @@ class StorageManager {
  private:
   void open_files();
   void advance_recovery();
+  void handle_wal_damage();
   // Returns whether the replay must wait for checkpoints.
   bool save_replay_progress();
   void recover_entry(const WalEntry& entry, SegmentNumber segment);
@@ -88,7 +90,9 @@ class StorageManager {
   void select_wal_due_shards(uint64_t applied_bytes);
   void update_log_due_index();
   void start_operations();
+  void handle_finished_operation();
   void start_due_checkpoints();
+  void start_queued_checkpoints();
   bool is_checkpoint_due(const Replica& replica) const;
   bool verify_position(protocol::LogPosition position);
 
@@ -112,8 +116,8 @@ class StorageManager {
   std::set<protocol::ShardId> replay_due_shards_;
   bool is_saving_replay_ = false;
   bool is_replay_waiting_ = false;  // For those checkpoints.
-  // The shards that have slices in the recovered WAL and had no replica here, or a damaged
-  // checkpoint, and those segments.
+  // The shards that have slices in the recovered WAL and had no replica here, or damaged
+  // files, and those segments.
   std::set<protocol::ShardId> foreign_wal_shards_;
   SegmentSet foreign_segments_;
   bool has_found_foreign_files_ = false;  // Those, or checkpoints of such shards.
@@ -139,6 +143,8 @@ class StorageManager {
   protocol::LogIndex log_due_index_ = 0;
   uint64_t log_due_bytes_ = 0;
   std::set<protocol::ShardId> wal_due_shards_;  // The WAL's size requires their checkpoints.
+  // Their checkpoints were due at the last search, the oldest first, and have not started.
+  std::deque<protocol::ShardId> queued_shards_;
 };
 
 }  // namespace spotps::server

@@ -88,6 +88,7 @@ WalLimits compute_wal_limits(const ServerOptions& options, const StorageSizes& s
       .max_undecided_bytes = base::subtract_saturating(available_bytes, sizes.garbage_bytes) / 2,
       .max_row_bytes = base::subtract_saturating(sizes.capacity_bytes,
                                                  unfinished_checkpoint_bytes + min_wal_bytes),
+      .unfinished_checkpoint_bytes = unfinished_checkpoint_bytes,
       .max_checkpoint_count = checkpoint_count,
       .max_garbage_fraction = std::min(1.0, static_cast<double>(room_bytes) /
                                                 static_cast<double>(sizes.row_bytes + 1)) /

@@ -45,7 +45,8 @@ struct WalLimits {
   // The most that the checkpoints may occupy, so that their successors fit, and a WAL that is
   // large enough to bound how often they are rewritten.
   uint64_t max_row_bytes = 0;
-  uint32_t max_checkpoint_count = 1;  // At once.
+  uint64_t unfinished_checkpoint_bytes = 0;  // What max_row_bytes leaves for those successors.
+  uint32_t max_checkpoint_count = 1;         // At once.
   // The limit on garbage_bytes, relative to row_bytes.
   double max_garbage_fraction = 0;
   bool is_limited_by_capacity = false;

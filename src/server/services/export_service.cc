@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstring>
+#include <mutex>
 
 #include "base/step_timer.h"
 #include "protocol/hash_list.h"
@@ -28,8 +29,9 @@ uint64_t get_max_upload_count(const ServerOptions& options) {
   return std::max(1U, (limits.descriptor_count - limits.inbound_count) / 4 / 2);
 }
 
-// What the background tasks of an upload use, one at a time. It may outlive the service.
+// What the background tasks of an upload use. It may outlive the service.
 struct UploadWriter {
+  std::mutex mutex;  // Held by each of those tasks. The event loop never takes it.
   std::stop_source stop_source;
   std::atomic<bool> is_cancelled = false;
   bool has_ended = false;  // Only for the event loop: the Upload may no longer exist.
@@ -42,7 +44,7 @@ struct UploadWriter {
   table::ShardWriter::Totals totals;
 
   Status write_chunk(const table::ShardCursor::Chunk& chunk) {
-    if (is_cancelled) return {ErrorCode::kAborted, "the upload is cancelled"};
+    if (is_cancelled || !shard_writer) return {ErrorCode::kAborted, "the upload is cancelled"};
     RETURN_IF_ERROR(shard_writer->finish_tables_before(chunk.table));
     RETURN_IF_ERROR(shard_writer->append_records(chunk.table, chunk.packed_rows.span()));
     if (!chunk.is_last) return {};
@@ -53,6 +55,12 @@ struct UploadWriter {
     totals = shard_writer->get_totals();
     shard_writer.reset();
     return {};
+  }
+
+  // Closes and deletes the unfinished files, which may block.
+  void discard_files() {
+    if (shard_writer && is_cancelled) shard_writer->abort_uploads();
+    shard_writer.reset();
   }
 
   void log_times(protocol::ShardId shard, base::Duration duration) const {
@@ -118,6 +126,7 @@ struct ExportService::Upload {
   pb::SealedShard shard;
   std::unique_ptr<ShardScan> scan;
   bool is_queued = false;
+  bool has_written = false;    // The writer may have files.
   base::TimePoint start_time;  // When it left the queue.
   std::optional<Request> waiting_request;
   base::TimePoint last_request_time;
@@ -246,11 +255,14 @@ void ExportService::schedule_uploads() {
 }
 
 void ExportService::run_queued_uploads(uint64_t free_bytes) {
+  // A snapshot may not take the reserve, and is abandoned once it has used half of the rest.
+  const bool is_snapshot = replicas_.get_log().get_state().get_sealed_index() == 0;
+  const uint64_t usable_bytes =
+      is_snapshot ? std::min(free_bytes, replicas_.get_memory().get_grantable_bytes() / 2)
+                  : free_bytes;
   // The other half is for checkpoints, and for the processes that share the machine.
   uint64_t max_running_count = free_bytes / 2 / kUploadMemoryBytes;
-  if (replicas_.get_log().get_state().get_sealed_index() == 0) {
-    max_running_count = std::min(max_running_count / 4, kMaxSnapshotUploadCount);
-  }
+  if (is_snapshot) max_running_count = std::min(max_running_count / 4, kMaxSnapshotUploadCount);
   max_running_count =
       std::clamp<uint64_t>(max_running_count, 1, get_max_upload_count(context_.get_options()));
   uint64_t running_count = std::ranges::count_if(uploads_, [](const auto& entry) {
@@ -259,11 +271,11 @@ void ExportService::run_queued_uploads(uint64_t free_bytes) {
   for (const auto& [upload_id, upload] : uploads_) {
     if (running_count >= max_running_count) return;
     if (!std::exchange(upload->is_queued, false)) continue;
-    if (free_bytes < kUploadMemoryBytes) {
+    if (usable_bytes < kUploadMemoryBytes) {
       // The submitter then copies the shard, one chunk at a time.
       end_upload(*upload, make_error(ErrorCode::kUnavailable,
                                      "it has {} MiB of free memory; an upload requires {} MiB",
-                                     free_bytes >> 20, kUploadMemoryBytes >> 20));
+                                     usable_bytes >> 20, kUploadMemoryBytes >> 20));
       continue;
     }
     ++running_count;
@@ -278,13 +290,13 @@ void ExportService::read_next_chunk(Upload& upload) {
 }
 
 void ExportService::write_chunk(Upload& upload, const ShardScan::Chunk& chunk) {
-  context_.run_in_background(
+  upload.has_written = true;
+  context_.run_detached(
       [writer = upload.writer, chunk] {
+        const std::scoped_lock lock(writer->mutex);
         writer->status =
             base::add_call_time(writer->write_time, [&] { return writer->write_chunk(chunk); });
-        if (!writer->status.ok() && writer->is_cancelled) writer->shard_writer->abort_uploads();
-        if (!writer->status.ok()) writer->shard_writer.reset();  // Discarding a file may block.
-        return Status();
+        if (!writer->status.ok()) writer->discard_files();
       },
       [this, &upload, writer = upload.writer, is_last = chunk.is_last] {
         if (writer->has_ended) return;
@@ -309,7 +321,19 @@ void ExportService::abort_upload(Upload& upload, const Status& status) {
   if (upload.reply.has_ended()) return;
   upload.is_queued = false;
   upload.stop_writer();
+  if (upload.has_written) {
+    context_.run_detached(
+        [writer = upload.writer] {
+          const std::scoped_lock lock(writer->mutex);
+          writer->discard_files();
+        },
+        [] {});
+  }
   end_upload(upload, status);
+}
+
+void ExportService::abort_all_uploads(const Status& status) {
+  for (const auto& [upload_id, upload] : uploads_) abort_upload(*upload, status);
 }
 
 void ExportService::end_abandoned_uploads() {
@@ -328,11 +352,9 @@ void ExportService::end_stalled_uploads() {
   const auto has_ended = [](const auto& entry) { return entry.second->reply.has_ended(); };
   if (std::ranges::all_of(uploads_, has_ended)) progress_time_ = context_.now();
   if (context_.now() - progress_time_ < kUploadStallTimeout) return;
-  for (const auto& [upload_id, upload] : uploads_) {
-    abort_upload(*upload, make_error(ErrorCode::kDeadlineExceeded,
-                                     "its writes to the output have made no progress for {:g} s",
-                                     base::to_seconds(kUploadStallTimeout)));
-  }
+  abort_all_uploads(make_error(ErrorCode::kDeadlineExceeded,
+                               "its writes to the output have made no progress for {:g} s",
+                               base::to_seconds(kUploadStallTimeout)));
 }
 
 void ExportService::send_progress(Upload& upload) {
@@ -394,7 +416,9 @@ void ExportService::run_maintenance() {
     if (now - upload->last_request_time >= rpc::kWorkerHeartbeatInterval) send_progress(*upload);
   }
   std::erase_if(uploads_, [&](const auto& entry) {
-    return now - entry.second->last_request_time > rpc::kReassignmentDeadline;
+    if (now - entry.second->last_request_time <= rpc::kReassignmentDeadline) return false;
+    abort_upload(*entry.second, {ErrorCode::kAborted, "the submitter is silent"});
+    return true;
   });
   schedule_uploads();
 }

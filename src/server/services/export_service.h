@@ -23,6 +23,9 @@ class ExportService {
   Status handle_upload_request(const Request& request);
   Status handle_lookup_request(const Request& request);
 
+  // Their files are discarded in the background. Call it before the job's context ends.
+  void abort_all_uploads(const Status& status);
+
   // Call it periodically.
   void run_maintenance();
 

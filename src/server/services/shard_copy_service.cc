@@ -1,5 +1,7 @@
 #include "server/services/shard_copy_service.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "table/record_codec.h"
@@ -107,8 +109,10 @@ void ShardCopyService::read_next_chunk(Session& session, bool accepts_compressio
       },
       [encoded, accepts_compression](const table::ShardCursor& cursor,
                                      const ShardScan::Chunk& chunk) {
-        const std::vector<uint64_t>& row_counts = cursor.get_row_counts();
-        encoded->reply.mutable_row_counts()->Assign(row_counts.begin(), row_counts.end());
+        if (chunk.is_last) {
+          const std::vector<uint64_t>& row_counts = cursor.get_row_counts();
+          encoded->reply.mutable_row_counts()->Assign(row_counts.begin(), row_counts.end());
+        }
         encoded->payload = encode_chunk(chunk, accepts_compression, encoded->reply);
       });
 }
@@ -125,9 +129,10 @@ void ShardCopyService::handle_replica_query(const Request& request) {
   query->connection = request.connection;
   query->reply = protocol::make_reply(request.message);
   pb::ReplicaQueryReply& reply = *query->reply.mutable_replica_query_reply();
+  const absl::flat_hash_set<protocol::ShardId> shards(header.shards().begin(),
+                                                      header.shards().end());
   for (const auto& [shard, replica] : replicas_.get_replicas()) {
-    const bool is_selected =
-        header.shards().empty() || std::ranges::count(header.shards(), shard) > 0;
+    const bool is_selected = shards.empty() || shards.contains(shard);
     if (!is_selected || replica->is_recovering()) continue;
     pb::ReplicaQueryReply::Replica& entry = *reply.add_replicas();
     entry.set_shard(shard);

@@ -21,6 +21,11 @@ void DiskBudget::set_shard_sizes(std::map<protocol::ShardId, uint64_t> shard_byt
                                  uint64_t growth_bytes) {
   shard_bytes_ = std::move(shard_bytes);
   growth_bytes_ = growth_bytes;
+  max_shard_bytes_ = missing_bytes_ = 0;
+  for (const auto& [shard, byte_count] : shard_bytes_) {
+    max_shard_bytes_ = std::max(max_shard_bytes_, byte_count);
+    missing_bytes_ += subtract_saturating(byte_count, get_file_bytes(shard));
+  }
   update_checkpoint_bytes();
 }
 
@@ -84,12 +89,31 @@ void DiskBudget::finish_checkpoint(protocol::ShardId shard) {
 }
 
 void DiskBudget::record_base_file(protocol::ShardId shard, uint64_t byte_count, bool keeps_spare) {
-  const uint64_t previous_bytes = std::exchange(file_sizes_[shard], {byte_count}).base_bytes;
-  if (keeps_spare && previous_bytes > 0) spare_file_sizes_.push_back(previous_bytes);
+  const FileSizes previous = std::exchange(file_sizes_[shard], {byte_count});
+  update_missing_bytes(shard, previous.base_bytes + previous.delta_bytes);
+  if (keeps_spare && previous.base_bytes > 0) spare_file_sizes_.push_back(previous.base_bytes);
 }
 
 void DiskBudget::record_delta_file(protocol::ShardId shard, uint64_t byte_count) {
+  const uint64_t previous_file_bytes = get_file_bytes(shard);
   file_sizes_.at(shard).delta_bytes += byte_count;
+  update_missing_bytes(shard, previous_file_bytes);
+}
+
+void DiskBudget::remove_checkpoint_files(protocol::ShardId shard) {
+  const uint64_t previous_file_bytes = get_file_bytes(shard);
+  file_sizes_.erase(shard);
+  update_missing_bytes(shard, previous_file_bytes);
+}
+
+uint64_t DiskBudget::count_missing_bytes(protocol::ShardId shard, uint64_t file_bytes) const {
+  const auto entry = shard_bytes_.find(shard);
+  return entry == shard_bytes_.end() ? 0 : subtract_saturating(entry->second, file_bytes);
+}
+
+void DiskBudget::update_missing_bytes(protocol::ShardId shard, uint64_t previous_file_bytes) {
+  missing_bytes_ -= count_missing_bytes(shard, previous_file_bytes);
+  missing_bytes_ += count_missing_bytes(shard, get_file_bytes(shard));
 }
 
 uint64_t DiskBudget::get_file_bytes(protocol::ShardId shard) const {
@@ -109,18 +133,15 @@ uint64_t DiskBudget::get_spare_bytes() const {
 void DiskBudget::update_checkpoint_bytes() {
   unwritten_checkpoint_bytes_ = 0;
   uint64_t reusable_bytes = get_spare_bytes();
+  reserved_bytes_ = missing_bytes_;
   for (const auto& [shard, write] : checkpoint_writes_) {
     unwritten_checkpoint_bytes_ += subtract_saturating(write.final_bytes, write.file_bytes);
-    if (!write.is_delta) reusable_bytes = std::max(reusable_bytes, get_file_bytes(shard));
+    if (write.is_delta) continue;
+    reusable_bytes = std::max(reusable_bytes, get_file_bytes(shard));
+    reserved_bytes_ -= count_missing_bytes(shard, get_file_bytes(shard));
+    reserved_bytes_ += count_missing_bytes(shard, write.final_bytes);
   }
-  reserved_bytes_ = scratch_bytes_ = 0;
-  for (const auto& [shard, byte_count] : shard_bytes_) {
-    const auto write = checkpoint_writes_.find(shard);
-    const bool has_next_base = write != checkpoint_writes_.end() && !write->second.is_delta;
-    reserved_bytes_ += subtract_saturating(
-        byte_count, has_next_base ? write->second.final_bytes : get_file_bytes(shard));
-    scratch_bytes_ = std::max(scratch_bytes_, subtract_saturating(byte_count, reusable_bytes));
-  }
+  scratch_bytes_ = subtract_saturating(max_shard_bytes_, reusable_bytes);
   reserved_bytes_ += scratch_bytes_;
 }
 

@@ -41,7 +41,7 @@ class DiskBudget {
   // overwriting.
   void record_base_file(protocol::ShardId shard, uint64_t byte_count, bool keeps_spare);
   void record_delta_file(protocol::ShardId shard, uint64_t byte_count);
-  void remove_checkpoint_files(protocol::ShardId shard) { file_sizes_.erase(shard); }
+  void remove_checkpoint_files(protocol::ShardId shard);
 
   // The size of the shard's base and deltas, and of those deltas.
   uint64_t get_file_bytes(protocol::ShardId shard) const;
@@ -65,6 +65,9 @@ class DiskBudget {
   // Returns what has been admitted and may be missing from the last measurement.
   uint64_t count_pending_bytes() const;
   uint64_t get_spare_bytes() const;
+  // Returns by how much the shard's next base exceeds file_bytes.
+  uint64_t count_missing_bytes(protocol::ShardId shard, uint64_t file_bytes) const;
+  void update_missing_bytes(protocol::ShardId shard, uint64_t previous_file_bytes);
   void update_checkpoint_bytes();
   bool try_admit_write(uint64_t required_bytes);
 
@@ -72,6 +75,8 @@ class DiskBudget {
   std::optional<uint64_t> free_bytes_;  // This server's part.
   bool is_shared_ = false;
   std::map<protocol::ShardId, uint64_t> shard_bytes_;
+  uint64_t max_shard_bytes_ = 0;
+  uint64_t missing_bytes_ = 0;  // The total by which the next bases exceed their shards' files.
   std::map<protocol::ShardId, CheckpointWrite> checkpoint_writes_;
   std::map<protocol::ShardId, FileSizes> file_sizes_;
   std::vector<uint64_t> spare_file_sizes_;  // The last is overwritten next.

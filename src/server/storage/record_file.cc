@@ -214,14 +214,15 @@ uint64_t RecordReader::get_payload_offset(uint64_t record_offset) {
   return record_offset + sizeof(RecordHeader);
 }
 
-Result<bool> RecordReader::has_later_record() {
+Result<std::optional<uint64_t>> RecordReader::find_later_record() {
   for (uint64_t offset = offset_ + base::kPageBytes; offset < size_; offset += kScanBytes) {
     ASSIGN_OR_RETURN(const auto pages, read_pages(offset, std::min(kScanBytes, size_ - offset)));
     for (size_t page_offset = 0; page_offset < pages.size(); page_offset += base::kPageBytes) {
-      if (parse_header(pages.subspan(page_offset), file_id_, offset + page_offset)) return true;
+      if (parse_header(pages.subspan(page_offset), file_id_, offset + page_offset))
+        return offset + page_offset;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 Status describe_corruption(const std::string& path, uint64_t offset, std::string_view problem) {

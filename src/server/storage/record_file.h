@@ -80,8 +80,8 @@ class RecordReader {
   // above kMaxRecordBufferBytes is not copied.
   base::Buffer retain_bytes(std::span<const std::byte> part) const;
 
-  // Returns whether a valid record header exists beyond get_offset().
-  Result<bool> has_later_record();
+  // Returns the offset of the first valid record header beyond get_offset(), if there is one.
+  Result<std::optional<uint64_t>> find_later_record();
 
   static uint64_t get_payload_offset(uint64_t record_offset);
 

@@ -96,8 +96,17 @@ Result<std::vector<WalEntry>> WalDirectory::read_segment(SegmentNumber segment) 
 }
 
 Result<WalChunk> WalDirectory::read_chunk(SegmentNumber segment, uint64_t offset,
-                                          uint64_t min_bytes, uint32_t min_format_version,
-                                          const std::function<bool(uint64_t)>& can_allocate) const {
+                                          uint64_t min_bytes, uint32_t min_format_version) const {
+  ASSIGN_OR_RETURN(WalChunk chunk,
+                   read_intact_records(segment, offset, min_bytes, min_format_version, {}));
+  if (!chunk.damaged_offset) return chunk;
+  return make_corruption_error(get_segment_path(segment), *chunk.damaged_offset,
+                               kDamagedRecordProblem);
+}
+
+Result<WalChunk> WalDirectory::read_intact_records(
+    SegmentNumber segment, uint64_t offset, uint64_t min_bytes, uint32_t min_format_version,
+    const std::function<bool(uint64_t)>& can_allocate) const {
   const std::string path = get_file_path(segment, kSegmentSuffix);
   ASSIGN_OR_RETURN(auto reader, RecordReader::open(file_system_, path, get_file_id(segment),
                                                    min_format_version));
@@ -122,10 +131,8 @@ Result<WalChunk> WalDirectory::read_chunk(SegmentNumber segment, uint64_t offset
     }
   }
   // A record is written only after the one before it is synced, so only the last can be torn.
-  ASSIGN_OR_RETURN(const bool has_later_record, reader.has_later_record());
-  if (has_later_record) {
-    return make_corruption_error(path, reader.get_offset(), "a synced record fails its checksum");
-  }
+  ASSIGN_OR_RETURN(chunk.next_offset, reader.find_later_record());
+  if (chunk.next_offset) chunk.damaged_offset = reader.get_offset();
   return chunk;
 }
 

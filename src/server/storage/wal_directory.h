@@ -41,12 +41,15 @@ struct WalStream {
   bool reuses_spares = true;
 };
 
+constexpr std::string_view kDamagedRecordProblem = "a synced record fails its checksum";
+
 // Consecutive records of a segment.
 struct WalChunk {
   std::vector<WalEntry> entries;
   std::vector<uint64_t> payload_offsets;  // Of each entry, in the segment's file.
   std::optional<uint64_t> next_offset;    // Unset at the segment's end or torn tail.
   uint64_t refused_bytes = 0;  // The size of the record at next_offset, if memory lacked for it.
+  std::optional<uint64_t> damaged_offset;  // Of synced records that precede next_offset.
 };
 
 // The segment files of a WAL. Blocking. Thread-safe after open_directory, for distinct streams.
@@ -68,11 +71,15 @@ class WalDirectory {
   // corrupt.
   Result<std::vector<WalEntry>> read_segment(SegmentNumber segment) const;
 
-  // Like read_segment, but starts at offset and stops after the record that reaches min_bytes. It
-  // also stops before a record above kMaxRecordBufferBytes whose size can_allocate refuses.
+  // Like read_segment, but starts at offset and stops after the record that reaches min_bytes.
   Result<WalChunk> read_chunk(SegmentNumber segment, uint64_t offset, uint64_t min_bytes,
-                              uint32_t min_format_version = kRecordFormatVersion,
-                              const std::function<bool(uint64_t)>& can_allocate = {}) const;
+                              uint32_t min_format_version = kRecordFormatVersion) const;
+
+  // Like read_chunk, but a damaged record only ends the chunk. It also stops before a record above
+  // kMaxRecordBufferBytes whose size can_allocate refuses.
+  Result<WalChunk> read_intact_records(SegmentNumber segment, uint64_t offset, uint64_t min_bytes,
+                                       uint32_t min_format_version,
+                                       const std::function<bool(uint64_t)>& can_allocate) const;
 
   // Durably writes entries as one record, starting a segment if none is open. A record without
   // entries is a marker: it proves to recovery that the record before it was synced.

@@ -1,5 +1,7 @@
 #include "server/storage/wal_replay.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -90,8 +92,9 @@ void WalReplay::start_read(SegmentNumber segment, bool is_read_ahead) {
           return !is_read_ahead && context_.get_options().measure_free_memory(
                                        /*trims_heap=*/true) >= byte_count + kMaxRecordBufferBytes;
         };
-        ASSIGN_OR_RETURN(*chunk, directory_.read_chunk(segment, offset, get_min_chunk_bytes(),
-                                                       kRecordFormatVersion, can_allocate));
+        ASSIGN_OR_RETURN(*chunk,
+                         directory_.read_intact_records(segment, offset, get_min_chunk_bytes(),
+                                                        kRecordFormatVersion, can_allocate));
         return {};
       },
       [this, segment, &reader, is_read_ahead, chunk] {
@@ -126,6 +129,13 @@ void WalReplay::pass_next_chunk() {
   } else {
     readers_.erase(cursor.segment);
     ++replayed_segment_count_;
+  }
+  if (chunk.damaged_offset) {
+    spdlog::warn("{}; the replicas that need its updates must get them from another server",
+                 describe_corruption(directory_.get_segment_path(cursor.segment),
+                                     *chunk.damaged_offset, kDamagedRecordProblem)
+                     .message());
+    damaged_chunks_.insert(added.number);
   }
   replayed_bytes_ += added.byte_count;
   unreleased_chunks_[cursor.segment].push_back(added);

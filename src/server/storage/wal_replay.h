@@ -31,6 +31,9 @@ class WalReplay {
   size_t get_replayed_segment_count() const { return replayed_segment_count_; }
   uint64_t get_replayed_bytes() const { return replayed_bytes_; }
 
+  // The chunks so far that end with a damaged record, whose entries are missing.
+  const SegmentSet& get_damaged_chunks() const { return damaged_chunks_; }
+
   // Passes the next few MiB of entries to on_entry, and then calls on_finished. Does nothing before
   // the start, after the end, or until the previous call has finished. Later chunks are read
   // meanwhile, into at most max_read_ahead_bytes of memory.
@@ -96,6 +99,7 @@ class WalReplay {
   std::set<SegmentNumber> unopened_segments_;
   std::set<Cursor> cursors_;
   std::map<SegmentNumber, std::deque<Chunk>> unreleased_chunks_;
+  SegmentSet damaged_chunks_;
   // Above every real segment.
   SegmentNumber last_chunk_number_ = SegmentNumber{1} << 62;
   std::map<SegmentNumber, Reader> readers_;

@@ -15,6 +15,7 @@ import pytest
 
 import spotps
 from harness import SPOTPS_BINARY, pause_processes, wait_until
+from paced_job import find_server
 from server_group import MEBIBYTE, ServerGroup
 
 DISK_FAULTS = {"LD_PRELOAD": str(SPOTPS_BINARY.parent / "libdisk_faults.so")}
@@ -191,6 +192,28 @@ def invert_checkpoint_byte(group, label, pattern):
             os.pwrite(checkpoint.fileno(), bytes([value ^ 255]), 4096 + 48)
 
 
+@pytest.mark.parametrize("labels", ["a", "ab"])
+def test_damaged_wal_records_are_replaced_by_the_partners(group, labels):
+    """If both servers have one, each needs the other's record, and its own later ones."""
+    group.start_servers("ab")
+    group.start_integer_job()
+    group.wait_for_commits(12)
+    group.kill_servers("ab")
+    for label, offset in zip(labels, [0, -1]):
+        path = group.list_files(label, "*.wal")[0]
+        contents = bytearray(path.read_bytes())
+        # A marker's payload_bytes is 0, and the last record with entries may be torn.
+        record_offsets = [start for start in range(0, len(contents), 4096)
+                          if contents.startswith(b"SSPR", start) and contents[start + 9]][:-1]
+        contents[record_offsets[offset] + 70] ^= 255
+        path.write_bytes(contents)
+    group.start_servers("ab")
+    group.wait_for_redundancy()
+    group.check_job_finishes()
+    for label in labels:
+        assert re.search(r"\.wal is corrupt at byte \d+", group.servers[label].read_log())
+
+
 def test_full_disk_keeps_an_unreadable_checkpoint_whose_partner_is_lost(group):
     pattern = "shard-0000-*.checkpoint"
     group.start_servers("ab", options=["--checkpoint-interval-ms", 200])
@@ -234,4 +257,20 @@ def test_full_disk_frees_damaged_checkpoints_once_their_rows_are_copied(group):
         os.truncate(path, 16 * MEBIBYTE)  # These files are most of the disk.
     group.start_servers("a", environment=limit_disk(count_file_bytes(group, "a")))
     group.wait_for_server("a", synced_replica_count=12, copied_shard_count=12)
+    job.check_export()
+
+
+def test_server_gets_no_replica_that_it_could_not_rewrite(group):
+    group.start_servers("ab")
+    job = GatedJob(group, key_count=120_000, clock_count=2)
+    group.wait_for_status(lambda status: all(server["table_bytes"] > 100 * MEBIBYTE
+                                             for server in status["servers"]), "the rows")
+    # A replica takes 10 MiB, and the WAL half of the disk.
+    group.start_servers("c", environment=limit_disk(32 * MEBIBYTE))
+    group.start_servers("d")
+    group.wait_for_status(lambda status: find_server(status, "d").get("synced_replica_count"),
+                          "a move")
+    server = find_server(group.wait_for_redundancy(), "c")
+    assert (server["replica_count"], server["copied_shard_count"]) == (0, 0)
+    job.release_last_unit()
     job.check_export()

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/slice.h"
+#include "server/storage/wal_directory.h"
 #include "unit/server/server_fixture.h"
 
 namespace spotps::server {
@@ -58,9 +59,9 @@ TEST_F(GroupCommitTest, MarkerExposesCorruptionInAnIdleStream) {
   stage_backlog(2);
   run_for(rpc::kHeartbeatInterval);
   flip_bit(get_job_directory() + "/000000000002.wal", 70);
-  start_server();
-  run_for(200ms);
-  EXPECT_THAT(exit_status_.value_or(Status()).message(),
+  const WalDirectory directory(base::get_posix_file_system(), get_job_directory(),
+                               state_.get_spec().job_id());
+  EXPECT_THAT(directory.read_segment(2).status().message(),
               HasSubstr("000000000002.wal is corrupt at byte 0"));
 }
 

@@ -305,13 +305,29 @@ TEST_F(ServerNodeTest, SegmentsOfUndecidedSlicesCauseNoOverloadAndAreDeletedLate
   EXPECT_EQ(pull_latest_value(), 50);
 }
 
-TEST_F(ServerNodeTest, CorruptWalStopsTheNode) {
+TEST_F(ServerNodeTest, CorruptWalIsKeptAndItsReplicaServesNoPull) {
+  options_.wal_segment_bytes = 16 << 10;
   start_server();
-  push_value(1);
+  for (int count = 0; count < 200; ++count) push_value(1);
   run_for(200ms);
   flip_bit(get_job_directory() + "/000000000001.wal", 70);
+  const auto restart_and_expect_stall = [this] {
+    start_server();
+    run_for(2s);
+    EXPECT_FALSE(exit_status_);
+    EXPECT_EQ(pull_latest_value(), std::nullopt);
+    EXPECT_FALSE(last_report_.has_synced());
+  };
+  restart_and_expect_stall();
+  const uint64_t slice_bytes = last_report_.staged_bytes();
+  // The later slices now stay on disk.
+  options_.staged_bytes_budget = slice_bytes / 10;
+  restart_and_expect_stall();
+  EXPECT_LT(last_report_.staged_bytes(), slice_bytes / 5);
+
+  flip_bit(get_job_directory() + "/000000000001.wal", 70);
   start_server();
-  expect_exit_with_error("000000000001.wal is corrupt at byte 0");
+  EXPECT_EQ(pull_latest_value(), 200);
 }
 
 TEST_F(ServerNodeTest, CorruptCheckpointIsKeptAndItsReplicaServesNoPull) {
