@@ -40,6 +40,9 @@ A checkpoint cycle is now at most what the server replays in 10 s. That needs th
 
 The bound only makes checkpoints due. The WAL's limit for overload is unchanged, so it stops no grant. A cycle also stays at least 1.5 times the checkpoints' size, so a server with very large rows for its cores exceeds 10 s.
 
+With the bound, both servers of that share were killed as their first checkpoints began, with 6.1 GB of WAL on the measured one. Commits resumed 9.1 s after their restart, in one run.
+Both servers and the workers shared the 4 cores, the second server's files were in memory and more recent, and the coordinator kept running. A fleet has not been measured again.
+
 ## What the further checkpoints cost
 
 For this share the cycle fell from 12.9 GB to 6.6 GB. Checkpoints then add 44% to the WAL's writes instead of 22%, which is 18% more disk writes in all.

@@ -11,4 +11,4 @@
 **Fix:** replies and copies share one call of `apply_batches`, after 10 us for each replica. Due checkpoints wait in a queue, the next copy is searched from the last one, and the disk budget keeps running totals.
 Sharing the calls alone left commits stopped for over 15 s; the checkpoints' passes were then the largest cost.
 
-Commits now resume after 4 s. Copying and syncing 4,096 shards takes 2.2 s of CPU time instead of 29. The periodic maintenance and each log update still visit all replicas.
+Commits now resume after 4 s on four shared cores. At a load of 200 that took 11 s, and over 15 s on two cores, because two servers had to copy half of the shards. Copying and syncing 4,096 shards takes 2.2 s of CPU time instead of 29. The periodic maintenance and each log update still visit all replicas.
