@@ -1,5 +1,8 @@
 #include "submit/planning/plan_job.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <future>
 
@@ -26,6 +29,7 @@ constexpr int64_t kDefaultClockCount = 100;
 constexpr uint64_t kDefaultKeyCount = 1'000'000;
 constexpr uint32_t kDefaultKeysPerUnit = 1000;
 constexpr uint32_t kDefaultFactorCount = 16;
+constexpr int kHashingNicenessIncrement = 7;
 
 // Rounds up to a multiple of the server count, so that every server starts with the same load.
 uint32_t choose_shard_count(uint32_t server_count) {
@@ -100,8 +104,11 @@ Status plan_input(const JobOptions& options, const std::string& scratch_director
   }
   // Hashing all local input takes about as long as the search, which leaves most cores idle.
   pb::Manifest hashed_manifest = workload.manifest();
-  std::future<Status> hashing =
-      std::async(std::launch::async, data::add_fingerprints, std::ref(hashed_manifest));
+  std::future<Status> hashing = std::async(std::launch::async, [&hashed_manifest] {
+    // Its threads inherit this, and yield to the search and to the start of `train`'s etcd.
+    setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, 0) + kHashingNicenessIncrement);
+    return data::add_fingerprints(hashed_manifest);
+  });
   Status status = plan_training(options, scratch_directory, workload, spec);
   RETURN_IF_ERROR(hashing.get());
   workload.mutable_manifest()->Swap(&hashed_manifest);
