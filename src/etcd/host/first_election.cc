@@ -10,6 +10,8 @@
 namespace spotps::etcd {
 namespace {
 
+// Covers the TLS handshakes of a vote while `train` plans on all cores.
+constexpr auto kFirstTimeout = 2 * kMinElectionTimeout;
 // An election needs a timeout above the latency of fdatasync, so each attempt has a longer one.
 constexpr int kBackoffFactor = 5;
 constexpr int kElectionTimeoutsPerCall = 25;
@@ -64,7 +66,7 @@ Status run_first_election(const MemberOptions& options, NewCluster& cluster,
 Result<NewCluster> start_new_cluster(const MemberOptions& options,
                                      const std::stop_token& stop_token) {
   const std::string peer_url = make_peer_url(options, options.address);
-  for (auto timeout = kMinElectionTimeout; timeout * kBackoffFactor <= options.election_timeout;
+  for (auto timeout = kFirstTimeout; timeout * kBackoffFactor <= options.election_timeout;
        timeout *= kBackoffFactor) {
     auto flags = make_bootstrap_flags(options, {peer_url, make_unreachable_peer_url(options)});
     ASSIGN_OR_RETURN(NewCluster cluster, start_member(options, flags));
