@@ -31,4 +31,4 @@ These are medians and ranges of five alternating runs of the whole command, on 3
 | `--model integer --clocks 300 --workers 4` | 1,224 (1,151-1,318) | 1,431 (1,323-1,458) |
 | `--model lr` on 20M synthetic rows of Criteo text | 1,959 (1,841-2,025) | 2,178 (2,042-2,239) |
 
-So a command takes about 0.2 s longer, almost whatever its size. It has not been profiled; the likely cause is etcd's start with TLS. A fleet already uses TLS, and pays nothing.
+So a command takes about 0.2 s longer, almost whatever its size. [A later change](train-start.md) regained about half of that or more. A fleet already uses TLS, and pays nothing.

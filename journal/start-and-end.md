@@ -94,3 +94,61 @@ Longer requests would save a store's CPU time, which was not the limit, and a te
 **The model's bytes.** A row has 44: a key of 8, 16 float16 values and an accumulator. On a part of a small job, zstd left 40.0, and 34.0 by byte planes. That would save 23%, but a part would no longer be a NumPy file or have blocks at fixed offsets.
 
 **No overlap with the training.** A snapshot is exact only at its log index. Using one would need a second set of parts for the changed rows, in every reader.
+
+## Version 0.6.0
+
+No fleet has run these changes. Local figures are from 4 cores of a machine with a load average of 60 to 120, with 30 ms for each request.
+The input is 2,400 URLs of 12 of the night's files, and its validation file.
+
+### The first reads
+
+On the fleet, half of the workers had committed 4.8 s after the planning. One worker with a 200th of the file servers' links, 24 MB/s, took the same time.
+Its reader merged the 40 column chunks of a row group into one range, so the first run waited for all 74 MB, and for 40 MB of the next three files.
+
+| Change, only for a worker that has no input | From the submission to the first commit, s |
+|---|---|
+| None | 4.81, 4.85, 4.88 |
+| It requests the first 15% of each column, then up to 40%, and then the rest | 1.97, 2.07, 2.16 |
+| And while those first requests run, others start only if fewer than 8 are running | 0.81, 0.88, 0.94 |
+| The same without a limit on the link, one run | 0.7 |
+
+The second step was needed because requests share a link equally, and the transfer window holds a second of it. That file takes about 100 more requests; later files take none.
+These files have pages of 20,000 rows. With pages of 1 MB, most of their columns would be one page, and the gain smaller; that was not measured.
+
+### Planning and publication
+
+From the start of `submit` to the submission, in three alternating runs: 5.2, 5.3 and 6.6 s with 0.5.0; 3.5, 4.3 and 4.4 s before these changes; 3.0, 3.2 and 4.1 s after them.
+So the checks of 0.6.0 have not slowed it. Nor have they slowed the end of a small job, cold or warm: 3.6 to 5.3 s with 0.5.0, and 3.0 to 4.8 s.
+
+Of 8.9 CPU seconds, zstd took 26%, the first touches of up to 1.3 GB 22%, the search 11%, and the extrapolation of `lr`'s rate 4%.
+
+| Change | Its own gain |
+|---|---|
+| `dcn` skips the extrapolation, and the footers for the search for long rows arrive during the search for rates | Together, planning took 2.57 to 2.83 s instead of 2.88 to 3.09 |
+| A small object takes one request instead of two, and an absent report is not read | 4 fewer serial requests after the export, of about 22; 14 fewer in a warm start |
+| Prefaulting 400 or 800 MB during the listing (rejected) | 2.59 to 2.85 s and 2.64 to 2.70 s, against 2.57 to 2.83 |
+
+All validation rows are still decoded, since that is what refuses a malformed row before the job starts. The search for rates stays too, because the order is compared at its rate.
+
+### The export and the load are unchanged
+
+**Longer requests gained nothing.** One MinIO process with 16 drives in tmpfs, 6 shards of about 145 MB, three alternating runs:
+
+| Part size | MinIO's CPU seconds | Export, s |
+|---|---|---|
+| 16 MiB (kept) | 3.78, 3.62, 3.52 | 1.45, 1.85, 1.59 |
+| 64 MiB | 3.71, 3.29, 3.42 | 1.58, 2.24, 2.05 |
+| One PUT | 3.53, 3.50, 3.34 | 2.08, 2.54, 2.14 |
+
+A server must buffer more before its first request. This MinIO would not start four nodes on loopback, so the table lacks the requests between nodes that the earlier one has.
+
+**No overlap with the last rounds fits the format.** A model has one part for each shard and table, each key once, and its documented reader concatenates the parts.
+
+- Writing early and adding the changed rows would repeat keys.
+- Copying unchanged ranges within the store needs 5 MiB without a change, or 119,000 rows. Rows are in hash order, so the changed ones are spread evenly.
+- Rows that no later example has could be written early, as the first requests of the same part. From 5.9M keys in 2.5M rows and 477M in 3 billion, the last 15% of the rows have an estimated 31% of the keys.
+  But the servers would need those keys in advance, from a second pass over that input. The early 14 GB would also use their links while these limit the training. That is a new protocol, and was not built.
+
+Moving unstarted shards to an idle replica, or starting backups from each upload's progress, would save an estimated 2 to 3 s of the final night's 26. Neither helps if the store's slowest machine sets the rate, and neither was built.
+
+Reads of 16 MiB would halve the store's CPU time in a load. But a load unit is one push, so every worker would stage four times as much at once. That was not tried without a fleet.
