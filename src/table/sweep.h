@@ -3,9 +3,9 @@
 #include <absl/functional/any_invocable.h>
 
 #include <mutex>
-#include <shared_mutex>
 #include <vector>
 
+#include "base/shared_mutex.h"
 #include "table/shard_rows.h"
 
 namespace spotps::table {
@@ -29,7 +29,7 @@ class Sweep {
   // rows if it is 0.
   explicit Sweep(ShardRows& rows, std::vector<DeferredOperation>* deferred = nullptr,
                  absl::AnyInvocable<void()> yield = nullptr,
-                 std::shared_mutex* write_mutex = nullptr)
+                 base::SharedMutex* write_mutex = nullptr)
       : rows_(rows), deferred_(deferred), yield_(std::move(yield)) {
     if (write_mutex != nullptr) write_lock_ = std::unique_lock(*write_mutex, std::defer_lock);
   }
@@ -74,7 +74,7 @@ class Sweep {
   ShardRows& rows_;
   std::vector<DeferredOperation>* const deferred_;
   absl::AnyInvocable<void()> yield_;
-  std::unique_lock<std::shared_mutex> write_lock_;
+  std::unique_lock<base::SharedMutex> write_lock_;
   size_t deferred_step_count_ = 0;
   std::vector<BlockOperation> operations_;
   uint64_t key_count_ = 0;

@@ -8,6 +8,7 @@
 #include <shared_mutex>
 #include <vector>
 
+#include "base/shared_mutex.h"
 #include "server/node_context.h"
 #include "table/sweep.h"
 
@@ -114,7 +115,7 @@ class ShardExecutor : public std::enable_shared_from_this<ShardExecutor> {
   const TaskRunner compute_runner_;
   const TaskRunner step_runner_;
   // Concurrent reads share it, and sweep_ holds it while it changes the rows.
-  std::shared_mutex rows_mutex_;
+  base::SharedMutex rows_mutex_;
   // These belong to the thread that set is_running_.
   std::vector<table::Sweep::DeferredOperation> deferred_operations_;
   table::Sweep sweep_;

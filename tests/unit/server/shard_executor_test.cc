@@ -392,6 +392,27 @@ class ConcurrentReadTest : public testing::Test {
       [this](base::Task task) { compute_threads_.submit(std::move(task)); });
 };
 
+// One read holds the rows throughout, as a series of overlapping ones would.
+TEST_F(ConcurrentReadTest, OnlyFewReadsBypassAWaitingUpdate) {
+  const auto is_finished = std::make_shared<std::atomic<bool>>(false);
+  const auto short_read = std::make_shared<CallbackTask>();
+  short_read->on_sweep = [](table::Sweep&) {};
+  short_read->on_finish = [is_finished] { *is_finished = true; };
+  const auto long_read = std::make_shared<CallbackTask>();
+  long_read->on_sweep = [&](table::Sweep&) {
+    queue_commit(1);
+    executor_->schedule_queued_tasks();
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(60);
+    do {
+      *is_finished = false;
+      std::thread([&] { executor_->run_overtaking_read(short_read, 0); }).join();
+    } while (*is_finished && std::chrono::steady_clock::now() < deadline);
+    EXPECT_FALSE(*is_finished) << "every read has bypassed the update";
+  };
+  executor_->run_overtaking_read(long_read, 0);
+  while (!*is_finished || read_and_check_rows() == 0) std::this_thread::yield();
+}
+
 TEST_F(ConcurrentReadTest, SeesOnlyWholeCommits) {
   std::atomic<int> seen_count = 0;
   std::vector<std::jthread> readers(2);
