@@ -29,7 +29,7 @@ class VerifyingSource final : public object_store::ByteSource {
   Status read_at(uint64_t offset, std::span<char> bytes) override {
     while (!bytes.empty()) {
       const uint64_t segment_index = offset / segment_bytes_;
-      RETURN_IF_ERROR(verify_segment(segment_index));
+      RETURN_IF_ERROR(verify_segments(segment_index, (offset + bytes.size() - 1) / segment_bytes_));
       const uint64_t begin = offset / kBlockBytes * kBlockBytes;
       const uint64_t end = ((offset + bytes.size() - 1) / kBlockBytes + 1) * kBlockBytes;
       ASSIGN_OR_RETURN(const std::vector<uint64_t> hashes,
@@ -45,8 +45,19 @@ class VerifyingSource final : public object_store::ByteSource {
     return {};
   }
 
+  // Extends the ranges to whole segments, whose remainders would otherwise be fetched serially.
   void prefetch_ranges(std::vector<object_store::ByteRange> ranges) override {
-    source_->prefetch_ranges(std::move(ranges));
+    std::vector<object_store::ByteRange> extended_ranges;
+    for (const auto [begin, end] : ranges) {
+      if (begin >= end) continue;
+      object_store::ByteRange range = {begin / segment_bytes_ * segment_bytes_,
+                                       get_segment_end((end - 1) / segment_bytes_)};
+      if (!extended_ranges.empty() && range.begin >= extended_ranges.back().begin) {
+        range.begin = std::max(range.begin, extended_ranges.back().end);
+      }
+      if (range.begin < range.end) extended_ranges.push_back(range);
+    }
+    source_->prefetch_ranges(std::move(extended_ranges));
   }
   uint64_t get_prefetch_capacity() const override { return source_->get_prefetch_capacity(); }
   size_t get_preferred_read_size() const override { return source_->get_preferred_read_size(); }
@@ -68,19 +79,29 @@ class VerifyingSource final : public object_store::ByteSource {
     return hash_url_blocks(begin, blocks_);
   }
 
-  Status verify_segment(uint64_t segment_index) {
-    if (block_hashes_.contains(segment_index)) return {};
-    if (segment_index >= segment_hashes_.size()) return make_change_error();
+  // Verifies first_index, and in the same reads the unverified segments that directly follow it, up
+  // to last_index.
+  Status verify_segments(uint64_t first_index, uint64_t last_index) {
+    if (block_hashes_.contains(first_index)) return {};
+    if (last_index >= segment_hashes_.size()) return make_change_error();
+    uint64_t end_index = first_index + 1;
+    while (end_index <= last_index && !block_hashes_.contains(end_index)) ++end_index;
     std::vector<uint64_t> hashes;
-    const uint64_t end = get_segment_end(segment_index);
-    for (uint64_t offset = segment_index * segment_bytes_; offset < end; offset += kMaxReadBytes) {
+    const uint64_t end = get_segment_end(end_index - 1);
+    for (uint64_t offset = first_index * segment_bytes_; offset < end; offset += kMaxReadBytes) {
       ASSIGN_OR_RETURN(const std::vector<uint64_t> next_hashes, read_blocks(offset, end));
       hashes.insert(hashes.end(), next_hashes.begin(), next_hashes.end());
     }
-    if (std::reduce(hashes.begin(), hashes.end()) != segment_hashes_[segment_index]) {
-      return make_change_error();
+    std::span<const uint64_t> remaining_hashes = hashes;
+    for (uint64_t index = first_index; index < end_index; ++index) {
+      const auto segment =
+          remaining_hashes.first(std::min(segment_bytes_ / kBlockBytes, remaining_hashes.size()));
+      remaining_hashes = remaining_hashes.subspan(segment.size());
+      if (std::reduce(segment.begin(), segment.end()) != segment_hashes_[index]) {
+        return make_change_error();
+      }
+      block_hashes_[index].assign(segment.begin(), segment.end());
     }
-    block_hashes_[segment_index] = std::move(hashes);
     return {};
   }
 
