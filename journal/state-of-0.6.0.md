@@ -20,4 +20,3 @@
 - The gate scores `--init-model` on the job's features, so a column that an earlier night dropped and this one adds again may count with its old rows. Its pooling cannot differ otherwise: a warm start refuses that change.
 - The last spare WAL file is never deleted. Paced checkpoints may starve on a saturated disk.
 - `Dense` omits `get_extra_state`.
-- The refusal of an upload of over 10,000 parts, which is 156 GiB, has no test.
