@@ -3,7 +3,6 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
 
 #include <charconv>
 #include <cmath>
@@ -201,24 +200,6 @@ std::optional<float> parse_fractional_number(std::string_view cell, bool has_dec
   double number = 0;
   if (!absl::SimpleAtod(text, &number) || number == std::trunc(number)) return std::nullopt;
   return parse_cell_number(cell, has_decimal_comma);
-}
-
-std::optional<float> parse_formatted_number(const std::string& cell) {
-  std::string text = absl::StrReplaceAll(cell, {{"$", ""},
-                                                {"€", ""},
-                                                {"£", ""},
-                                                {"%", ""},
-                                                {" ", ""},
-                                                {"\u00a0", ""},
-                                                {"\u202f", ""},
-                                                {"'", ""},
-                                                {"(", "-"},
-                                                {")", ""},
-                                                {"\u2212", "-"}});
-  const size_t point_index = text.find_last_of(".,");
-  if (point_index != std::string::npos) std::erase(text, text[point_index] == '.' ? ',' : '.');
-  absl::c_replace(text, ',', '.');
-  return parse_number(text);
 }
 
 std::optional<double> parse_double(std::string_view cell) {

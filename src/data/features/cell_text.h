@@ -86,10 +86,6 @@ std::optional<float> parse_cell_number(std::string_view cell, bool has_decimal_c
 // As parse_cell_number, but returns nullopt for a whole number.
 std::optional<float> parse_fractional_number(std::string_view cell, bool has_decimal_comma);
 
-// As parse_number, but also accepts what spreadsheets write: "$1,234.50", "1.234,5", "12.5%",
-// "(3.5)". The result only tells numbers apart; it is not their value.
-std::optional<float> parse_formatted_number(const std::string& cell);
-
 std::optional<double> parse_double(std::string_view cell);
 
 // Returns nullopt unless cell is a double as exporters write a large one, such as "1.2345678E7".

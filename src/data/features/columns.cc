@@ -152,10 +152,7 @@ std::vector<Column> make_csv_columns(const pb::InputSchema& schema, const NameLi
   }
   assign_further_labels(schema, table);
   std::vector<Column> columns = table.take_columns();
-  for (Column& column : columns) {
-    column.is_scalar = !column.is_list && schema.has_explicit_lists();
-    column.refuses_formatted_fractions = column.is_scalar && column.has_numbers;
-  }
+  for (Column& column : columns) column.is_scalar = !column.is_list && schema.has_explicit_lists();
   return columns;
 }
 

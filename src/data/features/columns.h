@@ -46,7 +46,6 @@ struct Column {
   bool has_times = false;
   bool ignores_leading_zeros = false;
   bool has_numbers = false;
-  bool refuses_formatted_fractions = false;  // Such as $1.50, which would be a category.
   bool ignores_partition_zeros = false;
   bool has_large_floats = false;
   bool has_float_texts = false;

@@ -139,16 +139,6 @@ inline std::string_view get_category_text(const Column& column, std::string_view
   return column.boolean_spelling ? respell_boolean(cell, *column.boolean_spelling) : cell;
 }
 
-// Whether text, had it been sampled among whole numbers, would count as a malformed fraction.
-bool is_formatted_fraction(std::string_view text, bool has_decimal_comma) {
-  if (text.find_first_of(".,") == std::string_view::npos ||
-      parse_cell_number(text, has_decimal_comma)) {
-    return false;
-  }
-  const std::optional<float> number = parse_formatted_number(std::string(text));
-  return number && *number != std::trunc(*number);
-}
-
 Status make_number_error(const Column& column, std::string_view text, bool has_decimal_comma) {
   std::string expectation = fmt::format("a finite number such as 1234{}5, or an empty cell",
                                         has_decimal_comma ? ',' : '.');
@@ -156,7 +146,7 @@ Status make_number_error(const Column& column, std::string_view text, bool has_d
     expectation = fmt::format("a row weight from 0 to {}", kMaxFeatureValue);
   } else if (column.type == ColumnType::kReal) {
     expectation += fmt::format("; the largest magnitude is {}", kMaxFeatureValue);
-  } else if (column.is_inferred || column.refuses_formatted_fractions) {
+  } else if (column.is_inferred) {
     expectation +=
         " (the column's other cells are numbers; --categorical-columns or "
         "--list-columns at training reads it as text)";
@@ -321,14 +311,7 @@ Result<size_t> FeatureEncoder::add_text_cells(CellSource visit_cells, BatchBuild
   } else if (column.type == ColumnType::kCategorical && has_single_keys(column_index) &&
              !column.has_value_checks()) {
     const std::string_view text = get_category_text(column, cell, reading_version_);
-    if (!text.empty()) {
-      const uint64_t key = make_category_key(column, text);
-      if (key == kUnknownKey) [[unlikely]] {
-        error = make_number_error(column, text, has_decimal_comma_);
-        return false;
-      }
-      builder.add_feature(key);
-    }
+    if (!text.empty()) builder.add_feature(make_category_key(column, text));
     builder.assign_field(column.field_index);
   } else if (column.type != ColumnType::kIgnored) {
     Status status = add_cell(column_index, cell, builder);
@@ -436,8 +419,7 @@ void FeatureEncoder::add_features(size_t column_index, std::span<const Feature> 
   }
 }
 
-// The key of every categorical value, whatever its format and type. text is not empty. Returns
-// kUnknownKey if column refuses text.
+// The key of every categorical value, whatever its format and type. text is not empty.
 uint64_t FeatureEncoder::make_category_key(const Column& column, std::string_view text) const {
   if (column.has_times) {
     std::string buffer;
@@ -454,8 +436,6 @@ uint64_t FeatureEncoder::make_category_key(const Column& column, std::string_vie
   if (column.buckets_fractions && !lacks_fraction_characters(text)) {
     const std::optional<float> fraction = parse_fractional_number(text, has_decimal_comma_);
     if (fraction) return make_bucket_key(column.seed, *fraction);
-    if (column.refuses_formatted_fractions && is_formatted_fraction(text, has_decimal_comma_))
-      return kUnknownKey;
     if (const auto number = parse_scientific_number(text); number && reading_version_ >= 2) {
       text = format_value(*number, buffer);
     } else if (const auto integer = parse_exponent_integer(text);
@@ -479,11 +459,8 @@ Status FeatureEncoder::encode_text(const Column& column, std::string_view text,
       if (column.integer_bit_count > 0) RETURN_IF_ERROR(check_exact_integer(column, text));
       text = get_category_text(column, text, reading_version_);
       if (text.empty()) return {};
-      if (const uint64_t key = make_category_key(column, text); key != kUnknownKey) {
-        features.push_back({key, 1});
-        return {};
-      }
-      return make_number_error(column, text, has_decimal_comma_);
+      features.push_back({make_category_key(column, text), 1});
+      return {};
     case ColumnType::kCriteoCategorical:
       if (reading_version_ >= 3 && normalize_category(text, reading_version_).empty()) return {};
       features.push_back({make_criteo_categorical_key(column.seed, text), 1});

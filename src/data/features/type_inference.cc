@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_replace.h>
 
 #include <cmath>
 
@@ -25,6 +26,26 @@ constexpr size_t kMaxExactValueCount = 256;
 constexpr size_t kMinCellsPerExactValue = 8;
 
 bool is_dominant(size_t count, size_t total_count) { return count >= kMinTypeShare * total_count; }
+
+// Also accepts what spreadsheets write: "$1,234.50", "1.234,5", "12.5%", "(3.5)". The result only
+// tells numbers apart; it is not their value.
+std::optional<float> parse_formatted_number(const std::string& cell) {
+  std::string text = absl::StrReplaceAll(cell, {{"$", ""},
+                                                {"€", ""},
+                                                {"£", ""},
+                                                {"%", ""},
+                                                {" ", ""},
+                                                {"\u00a0", ""},
+                                                {"\u202f", ""},
+                                                {"'", ""},
+                                                {"(", "-"},
+                                                {")", ""},
+                                                {"\u2212", "-"}});
+  const size_t point_index = text.find_last_of(".,");
+  if (point_index != std::string::npos) std::erase(text, text[point_index] == '.' ? ',' : '.');
+  absl::c_replace(text, ',', '.');
+  return parse_number(text);
+}
 
 // Returns the coarsest precision at which no bucket has over a quarter of the distinct numbers. The
 // default precision would put a narrow range, such as a city's latitudes, into one bucket.

@@ -1,11 +1,10 @@
-"""A cell that the sample has missed is read as in the sample, or refused."""
+"""Cells that the sample has missed."""
 
 import pytest
 
 from harness import run_spotps
 from parquet_files import write_parquet_files
-from test_input_consistency import run_train
-from test_value_keys import train_model
+from test_value_keys import read_keys, train_model
 
 
 def write_prices(path, last_cell, row_count=1000):
@@ -24,13 +23,14 @@ def predict_rows(model, path):
     return run_spotps("predict", "--model", model, "--data", path, check=False)
 
 
-@pytest.mark.parametrize("cell", ["$1.50", "1,5", "12.5%", "1,234.50"])
-def test_formatted_fraction_among_whole_numbers_is_refused(tmp_path, model, cell):
-    result = predict_rows(model, write_prices(tmp_path / "rows.tsv", cell))
-    assert result.returncode == 1
-    assert f'rows.tsv:1002: column "price" is "{cell}"' in result.stderr
-    write_parquet_files((tmp_path / "rows.parquet", {"label": [1], "price": [cell]}, {}))
-    assert f'column "price" is "{cell}"' in predict_rows(model, tmp_path / "rows.parquet").stderr
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/input-limits-of-the-sample.md")
+@pytest.mark.parametrize("cell", ["$1.50", "1,5"])
+def test_formatted_fraction_among_prices_has_the_key_of_its_number(tmp_path, model, cell):
+    def read_last_keys(name, last_cell):
+        return read_keys(write_prices(tmp_path / name, last_cell), "--model", model)[-2:]
+
+    assert read_last_keys("formatted.tsv", cell) == read_last_keys("plain.tsv", "1.5")
 
 
 @pytest.mark.parametrize("cell", ["1.5", "7.0", "-3", "1e+05", "unknown", "A-12", "1.2.3", "v1.5"])
@@ -38,16 +38,25 @@ def test_other_cells_among_whole_numbers_are_accepted(tmp_path, model, cell):
     assert predict_rows(model, write_prices(tmp_path / "rows.tsv", cell)).returncode == 0
 
 
-def test_workers_refuse_a_formatted_fraction_outside_the_sample(tmp_path):
-    path = write_prices(tmp_path / "rows.tsv", 1, row_count=2_000_000)
-    lines = path.read_text().split("\n")
-    lines[777_777] = "1\t$1.50"
-    path.write_text("\n".join(lines))
-    assert "drops_na: true" in run_spotps("schema", "--data", path).stdout
-    result = run_train(tmp_path / "refused", "--data", path, check=False)
-    assert result.returncode != 0
-    assert 'rows.tsv:777778: column "price" is "$1.50"' in result.stderr
-    run_train(tmp_path / "categories", "--data", path, "--categorical-columns=price")
+def write_codes(path, row_count, rare_cells):
+    rows = [f"{index % 2}\t{index % 20}\n" for index in range(row_count)]
+    for index, cell in enumerate(rare_cells):
+        rows[row_count * 7 // 18 + index] = f"1\t{cell}\n"
+    path.write_text("label\tcode\n" + "".join(rows))
+    return path
+
+
+def test_rare_formatted_cells_among_codes_are_categories_whether_or_not_sampled(tmp_path):
+    cells = ["3,4", "1,234", "$1.50", "12.5%"]
+    short_path = write_codes(tmp_path / "short.tsv", 1000, cells)
+    long_path = write_codes(tmp_path / "long.tsv", 2_000_000, cells)
+    assert "drops_na: true" not in run_spotps("schema", "--data", short_path).stdout
+    assert "drops_na: true" in run_spotps("schema", "--data", long_path).stdout
+    sampled_model = train_model(tmp_path / "sampled", short_path)
+    unsampled_model = train_model(tmp_path / "unsampled", long_path)
+    train_model(tmp_path / "next", short_path, "--init-model", unsampled_model)
+    assert read_keys(short_path, "--model", unsampled_model) == read_keys(
+        write_codes(tmp_path / "copy.tsv", 1000, cells), "--model", sampled_model)
 
 
 def test_every_spelling_of_a_null_is_an_empty_kept_cell(tmp_path, model):
