@@ -213,3 +213,15 @@ An independent review, by reading; the first row also by runs. The verdicts are 
 
 The reviewer then changed two of these tests, [with a fix](bugs/skipped-batches-hide-changed-parameter.md), and [a later review](review-of-servers-0.6.0.md) checked that. `test_state_that_cannot_be_stored_is_refused` runs each refusal
 in its own job, requires that the push raises, and has the case of `table_rows` from `test_operations_that_would_lose_a_gradient_raise`.
+
+## Changes in 1eedd522 and 7257aee2
+
+An independent review, by reading. The verdicts are model-labelled. These commits otherwise only add tests.
+
+| Test | Verdict |
+|---|---|
+| `test_criteo_warm_start_keeps_the_label_of_its_model` | As strict. The same file is refused, and the message must now name its label. |
+| `test_changed_url_without_a_version_publishes_nothing` | As strict. The exit status is 4 instead of 1, because the job pauses. Nothing may be published, and the repeated command must give the right predictions, now from the same job. |
+| `test_pytorch_module_has_the_same_predictions`, in 1ed7a1f8 | Stricter: it has empty cells too |
+
+The reviewer then removed `test_formatted_fraction_among_whole_numbers_is_refused` and `test_workers_refuse_a_formatted_fraction_outside_the_sample`, with [the refusal that they required](bugs/rare-formatted-cell-ends-job.md). Nobody else has checked that.

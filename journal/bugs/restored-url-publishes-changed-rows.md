@@ -13,4 +13,4 @@ after which it published that model with status 0. A change that was undone befo
 
 Rejecting the model at the last check was not built: it discards a night's work if the change came after the training, and misses a change that was undone.
 
-**Cost:** a reader downloads whole segments: 16 KiB for up to 128 MiB of such input, and 12 MiB for 100 GB. The time was not measured. A job that 0.5.0 has submitted has no such hashes.
+**Cost:** a reader downloads whole segments: 16 KiB for up to 128 MiB of such input, and 12 MiB for 100 GB. [A review](../review-of-input-and-jobs-0.6.0.md#the-cost-of-verifying-urls) measured the time and the bytes. A job that 0.5.0 has submitted has no such hashes.
