@@ -376,6 +376,8 @@ template void append_left_blocks(MatrixView<float>,
                                  LeftMatrix<Avx2Int8Format, LeftLayout::kRowMajor>&);
 template void append_left_blocks(MatrixView<float>,
                                  LeftMatrix<VnniInt8Format<256>, LeftLayout::kRowMajor>&);
+template void append_left_blocks(MatrixView<float>,
+                                 LeftMatrix<VnniInt8Format<64>, LeftLayout::kRowMajor>&);
 template void append_left_blocks(MatrixView<float>, uint64_t&,
                                  LeftMatrix<Avx2Int8Format, LeftLayout::kGroupMajor>&);
 template void append_left_blocks(MatrixView<float>, uint64_t&,

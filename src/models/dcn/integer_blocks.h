@@ -77,7 +77,7 @@ struct Avx2Formats {
 };
 
 struct VnniFormats {
-  using Outputs = VnniInt8Format<256>;
+  using Outputs = VnniInt8Format<64>;  // More scales give a lower error.
   using InputGradients = VnniInt8Format<256>;
   using WeightGradients = VnniInt8Format<64>;  // Its depth is a batch's rows.
 };

@@ -271,6 +271,8 @@ template void multiply_blocks(const LeftMatrix<Avx2Int8Format, LeftLayout::kGrou
                               const RightMatrix<Avx2Int8Format>&, float*, ProductMode);
 template void multiply_blocks(const LeftMatrix<VnniInt8Format<256>, LeftLayout::kRowMajor>&,
                               const RightMatrix<VnniInt8Format<256>>&, float*, ProductMode);
+template void multiply_blocks(const LeftMatrix<VnniInt8Format<64>, LeftLayout::kRowMajor>&,
+                              const RightMatrix<VnniInt8Format<64>>&, float*, ProductMode);
 template void multiply_blocks(const LeftMatrix<VnniInt8Format<64>, LeftLayout::kGroupMajor>&,
                               const RightMatrix<VnniInt8Format<64>>&, float*, ProductMode);
 

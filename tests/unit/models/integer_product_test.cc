@@ -97,6 +97,7 @@ using Variants = testing::Types<Variant<Avx2Formats::Outputs, LeftLayout::kRowMa
                                 Variant<Avx2Formats::InputGradients, LeftLayout::kRowMajor>,
                                 Variant<Avx2Formats::WeightGradients, LeftLayout::kGroupMajor>,
                                 Variant<VnniFormats::Outputs, LeftLayout::kRowMajor>,
+                                Variant<VnniFormats::InputGradients, LeftLayout::kRowMajor>,
                                 Variant<VnniFormats::WeightGradients, LeftLayout::kGroupMajor>>;
 TYPED_TEST_SUITE(IntegerProductTest, Variants);
 
