@@ -225,3 +225,19 @@ An independent review, by reading. The verdicts are model-labelled. These commit
 | `test_pytorch_module_has_the_same_predictions`, in 1ed7a1f8 | Stricter: it has empty cells too |
 
 The reviewer then removed `test_formatted_fraction_among_whole_numbers_is_refused` and `test_workers_refuse_a_formatted_fraction_outside_the_sample`, with [the refusal that they required](bugs/rare-formatted-cell-ends-job.md). Nobody else has checked that.
+
+## The servers' speed changes
+
+An [independent review](review-of-server-speed-0.6.0.md) of `4b7d3ea6`, `490157cc`, `c5d5d5d8`, `e68d0018`, `c650e11d` and `8ea20d58`, by reading, and the first three rows by mutation. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `AnOvertakingReadWaitsOnlyForTheRunningTasks`, which became `AnOvertakingReadWaitsForNoTaskThatChangesNoRows` | **Was weaker.** Its read no longer waits, so all of the executor's tests passed with waiting reads behind the queued batches. The old test is back, with a deferred step, and fails on that mutation. |
+| `AnOvertakingReadRunsBetweenTwoCommitsOfABatch` | As strict. It now holds the lock, keeps its assertions, and fails if no read interrupts a batch. |
+| `AnOvertakingReadReschedulesTheRunThatItHasDisplaced` | As strict. A deferred step forces the old path, and it fails without the rescheduling. |
+| `row_table_test.cc`; the server fixture's disk latency; `ClusterShape` of `restart_test.cc` | As strict: a new signature, and parameters whose defaults are the old values |
+| `test_wal_is_freed_before_an_export_that_may_need_its_space` | As strict. It counts the same 12 files, and tolerates a directory that disappears. |
+| Six seeds of `test_simulation_seeds.py` | Stricter: they must pass. The simulation now removes temporary files at a server's start, with the function that `spotps server` calls. |
+| `CorruptWalStopsTheNode`, now `CorruptWalIsKeptAndItsReplicaServesNoPull` | Follows the new behaviour, and also checks that the repaired file restores every value. The message is now checked by `test_damaged_wal_records_are_replaced_by_the_partners`. |
+| `MarkerExposesCorruptionInAnIdleStream` | As strict for the marker. It reads the segment directly instead of restarting the server, whose replay uses the same function. |
+| The scripts of six open bugs, deleted in `8ea20d58` | Not compared with the tests that replace them |

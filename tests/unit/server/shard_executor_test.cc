@@ -208,6 +208,21 @@ TEST(ShardExecutorTest, AnOvertakingReadWaitsForNoTaskThatChangesNoRows) {
   EXPECT_EQ(executor.get_swept_index(), 2);
 }
 
+// No read runs concurrently while a step is deferred.
+TEST(ShardExecutorTest, AnOvertakingReadWaitsOnlyForTheRunningTasks) {
+  ManualExecutor executor;
+  executor.queue_update(kDenseTable, 1);
+  executor.queue_step();
+  executor.run_tasks(0);
+  executor.queue_batch(1, [&] {
+    executor.queue_batch(2);
+    executor.run_overtaking_read("during");
+    EXPECT_THAT(executor.take_finished_names(), IsEmpty());
+  });
+  executor.run_tasks(0);
+  EXPECT_THAT(executor.take_finished_names(), ElementsAre("batch 1", "during", "batch 2"));
+}
+
 TEST(ShardExecutorTest, AnOvertakingReadRunsBetweenTwoCommitsOfABatch) {
   ManualExecutor executor;
   std::vector<float> counts;
