@@ -241,3 +241,15 @@ An [independent review](review-of-server-speed-0.6.0.md) of `4b7d3ea6`, `490157c
 | `CorruptWalStopsTheNode`, now `CorruptWalIsKeptAndItsReplicaServesNoPull` | Follows the new behaviour, and also checks that the repaired file restores every value. The message is now checked by `test_damaged_wal_records_are_replaced_by_the_partners`. |
 | `MarkerExposesCorruptionInAnIdleStream` | As strict for the marker. It reads the segment directly instead of restarting the server, whose replay uses the same function. |
 | The scripts of six open bugs, deleted in `8ea20d58` | Not compared with the tests that replace them |
+
+## Changes of `dcn` and the gate from f1e61f1c to f3fee6d7
+
+[An independent review](review-of-dcn-0.6.0.md). The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `test_dcn_accepts_weights_of_a_label_and_one_outlier` | **Was weaker, and is restored.** `--max-regression=inf` skipped the comparison with `lr` and the check of the labels. Without it, 106 runs of each case passed, in all three precisions. |
+| `IntegerProductTest`, `StochasticRoundingTest` | As strict for each format, with two more shapes: 4e-4 for 16 bits, and 0.05 for 8 bits. The forward product on VNNI now has the second limit, since it has 8 bits. |
+| `GradientOfEachPrecisionIsNearThatOfFloat32` | Unchanged, and it bounds that product's effect: 0.5% for the loss, 0.05 for a logit and 10% for the gradients. It runs only the processor's last integer kernel. |
+| `test_pytorch_module_has_the_same_predictions` | Stricter: it adds empty cells. |
+| The scripts `empty-cell-halves-dcn-gain` and `rotating-host-shuffles-time-order` | Deleted with their fixes, which have ordinary tests in `test_dcn_logs.py`. |

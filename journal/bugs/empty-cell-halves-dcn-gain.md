@@ -28,4 +28,4 @@ A constant column would then lose the signal of its empty cells, so a field whos
 | A count of empty rows in the dense table | The wire quantizes it with its neighbors, so it would not stay 0. |
 | A key for "empty" | Every reader of a model's keys would have to add it. |
 
-**Cost:** the sample is the one that finds groups, and is now read beside `lr`'s search instead of after it. A signal of rare empty cells in a constant column is lost if only interactions or further labels have it.
+**Cost:** the sample is the one that finds groups, and is now read beside `lr`'s search instead of after it. A signal of rare empty cells in a constant column is lost if only interactions have it, or if it is too weak for the sample. [Three larger losses](filled-field-loses-its-empty-cells.md) were fixed later.

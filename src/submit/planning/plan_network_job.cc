@@ -189,7 +189,7 @@ Status plan_network_job(const JobOptions& options, const std::string& scratch_di
   if (options.initial_model) *spec.mutable_init_reset_keys() = linear_spec.init_reset_keys();
   RETURN_IF_ERROR(value_scales.get());
   ASSIGN_OR_RETURN(const FieldSample field_sample, pending_field_sample.get());
-  set_filled_fields(field_sample, workload.manifest().estimated_row_count(), network);
+  set_filled_fields(field_sample, workload.manifest(), initial_settings.dcn(), network);
   *workload.mutable_training() = linear_job.training();
   *workload.mutable_model()->mutable_value_ranges() = linear_job.model().value_ranges();
   if (network.further_logit_offsets().empty() && workload.training().max_copy_weight() == 0 &&

@@ -1,5 +1,6 @@
 """`--model dcn` on ordinary logs: new values, rare labels, drift, groups and late columns."""
 
+import gzip
 import json
 import re
 import tarfile
@@ -9,6 +10,7 @@ import pytest
 
 from harness import FIXTURE_DIRECTORY, run_spotps
 from planted_clicks import FinishedJob, compute_log_loss, draw_clicks, select_rows, write_csv
+from storage_server import StorageServer
 
 CARDINALITIES = (50, 200, 20)
 
@@ -175,6 +177,51 @@ def test_rare_empty_cell_is_learnt_if_its_labels_differ(tmp_path):
 
     job = train_network(tmp_path, "out", draw_rows(1, LOG_INDEXES % 32 == 0))
     empty_rows = draw_rows(2, np.ones(10_000, bool))
+    assert predict_rows(job, empty_rows).mean() == pytest.approx(empty_rows["label"].mean(),
+                                                                 rel=0.15)
+
+
+def draw_flagged_rows(seed, is_empty):
+    """An empty flag raises the logit by 2."""
+    return draw_clicks(len(is_empty), seed, (5, 8), bias=2 * is_empty - 2) | {
+        "flag": np.where(is_empty, "", "yes")}
+
+
+def test_rare_empty_cell_is_learnt_if_only_a_further_label_differs(tmp_path):
+    def draw_rows(seed, is_empty):
+        rows = draw_flagged_rows(seed, is_empty)
+        return rows | {"click": draw_clicks(len(is_empty), seed, (5, 8))["label"]}
+
+    job = train_network(tmp_path, "out", draw_rows(1, LOG_INDEXES % 20 == 0),
+                        "--label-column=click,label")
+    empty_rows = draw_rows(2, np.ones(10_000, bool))
+    output = run_spotps("predict", "--model", job.model_directory,
+                        "--data", write_csv(tmp_path / "empty.csv", empty_rows)).stdout
+    assert np.loadtxt(output.splitlines())[:, 1].mean() == pytest.approx(
+        empty_rows["label"].mean(), rel=0.25)
+
+
+def test_warm_start_without_empty_cells_keeps_their_learnt_effect(tmp_path):
+    job = train_network(tmp_path, "mixed", draw_flagged_rows(1, LOG_INDEXES % 2 == 0))
+    for night in (2, 3):
+        job = train_network(tmp_path, f"filled-{night}",
+                            draw_flagged_rows(night, np.zeros(10_000, bool)),
+                            "--init-model", job.model_directory)
+    empty_mean, filled_mean = (
+        predict_rows(job, draw_flagged_rows(9, np.full(10_000, is_empty))).mean()
+        for is_empty in (True, False))
+    assert empty_mean > 2 * filled_mean
+
+
+def test_empty_cell_is_learnt_if_it_follows_the_sampled_start_of_a_gzip_file(tmp_path):
+    is_empty = (LOG_INDEXES >= 45_000) & (LOG_INDEXES % 2 == 0)
+    path = write_csv(tmp_path / "data.csv",
+                     draw_flagged_rows(1, is_empty) | {"padding": ["x" * 1500] * len(is_empty)})
+    with StorageServer() as server:  # The sample has the first 64 MiB of a remote file.
+        server.put_object("/bucket/data.csv.gz", gzip.compress(path.read_bytes(), 0))
+        job = FinishedJob(tmp_path / "out", "--model=dcn", "--hidden-units=32,16",
+                          "--ignore-columns=padding", "--data", f"{server.url}/bucket/data.csv.gz")
+    empty_rows = draw_flagged_rows(2, np.ones(10_000, bool))
     assert predict_rows(job, empty_rows).mean() == pytest.approx(empty_rows["label"].mean(),
                                                                  rel=0.15)
 
