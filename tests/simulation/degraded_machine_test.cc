@@ -57,6 +57,18 @@ INSTANTIATE_TEST_SUITE_P(
     });
 
 // An expected failure: journal/bugs/moderate-loss-never-evicted.md.
+TEST_F(LoadedClusterTest, ALongRecoveryDoesNotExcuseASlowServerWithNewReplicas) {
+  Host& server = cluster.servers[kPlainServerIndex];
+  cluster.crash_host(server, /*is_power_loss=*/false);
+  server.disk->read_latency = 100ms;
+  server.disk->write_bytes_per_second = disk_bytes_per_second / 100;
+  simulator.run_for(2s);
+  cluster.start_host(server);
+  const Throughput throughput = measure_throughput(30s);
+  EXPECT_GE(throughput.relative_rate, 0.85);
+  EXPECT_LE(throughput.max_gap_seconds, 3);
+}
+
 TEST_F(LoadedClusterTest, ModeratePacketLossDoesNotHoldTheFleet) {
   const size_t index = find_active_index();
   for (const std::string& name : {cluster.servers[index].name, cluster.coordinators[index].name}) {
@@ -226,7 +238,8 @@ TEST_F(PowerLossTest, ServersThatRecoverOneAfterTheOtherAreNotEvicted) {
 // A lost server's replicas are log-only for 20 s.
 class RestartWaitTest : public LoadedClusterTest {
  protected:
-  RestartWaitTest() : LoadedClusterTest(make_waiting_shape(), {.warm_up_time = 5s}) {
+  explicit RestartWaitTest(const ClusterShape& shape = make_waiting_shape())
+      : LoadedClusterTest(shape, {.warm_up_time = 5s}) {
     cluster.crash_host(server, /*is_power_loss=*/false);
     simulator.run_for(2s);
     EXPECT_EQ(get_status().log_only_shard_count(), 8);
@@ -259,6 +272,27 @@ TEST_F(RestartWaitTest, ASecondFailureBeforeTheReplicasAreTakenBackEndsTheWait) 
   cluster.crash_host(server, /*is_power_loss=*/false);
   simulator.run_for(2s);
   EXPECT_EQ(get_status().log_only_shard_count(), 0);
+}
+
+// No server has written a checkpoint, so no disk's speed is known.
+class FirstCheckpointTest : public RestartWaitTest {
+ protected:
+  FirstCheckpointTest() : RestartWaitTest(make_shape_without_checkpoints()) {}
+
+  static ClusterShape make_shape_without_checkpoints() {
+    ClusterShape shape = make_waiting_shape();
+    shape.server_options.checkpoint_wal_bytes = 512 << 20;
+    return shape;
+  }
+};
+
+TEST_F(FirstCheckpointTest, DoesNotExcuseASlowDisk) {
+  server.checkpoint_interval = 100ms;
+  cluster.start_host(server);
+  simulator.run_for(5s);
+  ASSERT_EQ(get_status().under_replicated_shard_count(), 0);
+  server.disk->write_bytes_per_second = disk_bytes_per_second / 20;
+  EXPECT_GE(measure_throughput(15s).relative_rate, 0.8);
 }
 
 // The workers limit the rate. The coordinators reach every process.

@@ -319,6 +319,7 @@ void SimulatedCluster::start_server(Host& host, net::Transport& transport) {
   options.address = host.address;
   options.machine = host.name;
   options.zone = host.zone;
+  options.checkpoint_interval = host.checkpoint_interval.value_or(options.checkpoint_interval);
   options.coordinator_addresses = list_coordinator_addresses();
   options.data_directory = "/data";
   options.measure_free_memory = [&host](bool) { return host.free_memory_bytes; };

@@ -48,6 +48,7 @@ struct Host {
   bool has_revocation_notice = false;
   std::unique_ptr<SimulatedDisk> disk;
   uint64_t free_memory_bytes = uint64_t{1} << 40;
+  std::optional<base::Duration> checkpoint_interval;  // Overrides that of the shape.
   std::function<double()> measure_busy_seconds = [] { return 0.0; };
   SimulatedProcess* process = nullptr;  // Null while it is not running.
   SimulatedWorker* worker = nullptr;

@@ -28,6 +28,7 @@ class SimulatedFile final : public base::File {
       return make_error(ErrorCode::kDataLoss, "the file ends before byte {}",
                         offset + bytes.size());
     }
+    disk_.account_read();
     std::memcpy(bytes.data(), inode_->contents.data() + offset, bytes.size());
     return {};
   }

@@ -55,10 +55,14 @@ class SimulatedDisk final : public base::FileSystem {
   // Makes the calling background task wait for this write, and for those before it.
   void account_write(uint64_t byte_count);
 
+  // Makes the calling background task wait for read_latency.
+  void account_read() { simulator_.blocked_duration += read_latency; }
+
   // Writes to this file system and to other then wait in one queue.
   void share_device(const SimulatedDisk& other) { idle_time_ = other.idle_time_; }
 
   double write_bytes_per_second = INFINITY;
+  base::Duration read_latency{};
   uint64_t written_bytes = 0;
 
  private:

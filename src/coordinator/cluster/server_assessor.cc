@@ -26,16 +26,39 @@ double compute_median_disk_speed(const pb::ShardMap& map, std::span<const Server
 }
 
 // Returns whether the server recovers, or delays its WAL by a checkpoint for no longer than a disk
-// of about median_disk_speed would. A hung disk does neither.
-bool is_doing_common_work(const ServerHealth& server, double median_disk_speed) {
+// of about median_disk_speed would. A hung disk does neither. A recovery explains no wait for
+// replicas that the server has received since, and disks of unknown speed show nothing common.
+bool is_doing_common_work(const ServerHealth& server, bool has_new_replicas,
+                          double median_disk_speed) {
   const pb::ServerReport& report = server.report;
   const base::Duration write_age =
       std::chrono::milliseconds(std::max(report.sync_stall_ms(), report.checkpoint_stall_ms()));
+  const bool has_common_backlog =
+      median_disk_speed > 0 &&
+      static_cast<double>(report.checkpoint_backlog_bytes()) >
+          kMinRelativeDiskSpeed * median_disk_speed * base::to_seconds(write_age);
   return server.liveness == Liveness::kLive && !server.is_suspected &&
          std::chrono::milliseconds(report.sync_stall_ms()) < rpc::kMaxTimeoutExtension &&
-         (report.is_recovering() ||
-          static_cast<double>(report.checkpoint_backlog_bytes()) >
-              kMinRelativeDiskSpeed * median_disk_speed * base::to_seconds(write_age));
+         ((report.is_recovering() && !has_new_replicas) || has_common_backlog);
+}
+
+// By server ID; see is_doing_common_work. A recovering replica is not synced, and a server whose
+// replicas were replaced returns with a partial share.
+std::vector<bool> list_excused_servers(const pb::ShardMap& map, const ShareController& shares,
+                                       std::span<const ServerHealth> servers) {
+  std::vector<bool> has_synced_replica(servers.size());
+  for (const auto& shard : map.shards()) {
+    for (const auto& replica : shard.replicas()) {
+      if (replica.synced()) has_synced_replica[replica.server_id()] = true;
+    }
+  }
+  const double disk_speed = compute_median_disk_speed(map, servers);
+  std::vector<bool> is_excused(servers.size());
+  for (protocol::ServerId server_id = 0; server_id < servers.size(); ++server_id) {
+    const bool has_new_replicas = has_synced_replica[server_id] || shares.get_share(server_id) < 1;
+    is_excused[server_id] = is_doing_common_work(servers[server_id], has_new_replicas, disk_speed);
+  }
+  return is_excused;
 }
 
 // Returns whether the next coordinator would place replicas or time out servers differently.
@@ -243,13 +266,13 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
   // Without busy workers nobody reports a hung disk, but redundancy waits for it too.
   const bool awaits_sync_only = std::ranges::none_of(reports, &ServerFailureReport::is_busy) &&
                                 log_.get_pending_state().count_under_replicated_shards() > 0;
-  const double disk_speed = compute_median_disk_speed(get_map(), servers_.get_servers());
+  const std::vector<bool> excuses =
+      list_excused_servers(get_map(), shares_, servers_.get_servers());
   // The waits for servers that do common work explain as much of the lost time.
   double excused_fraction = 0;
   const std::vector<int> replica_counts = protocol::count_replicas(get_map());
   for (protocol::ServerId server_id = 0; server_id < replica_counts.size(); ++server_id) {
-    if (replica_counts[server_id] > 0 &&
-        is_doing_common_work(servers_.get_servers()[server_id], disk_speed))
+    if (replica_counts[server_id] > 0 && excuses[server_id])
       excused_fraction = std::max(excused_fraction, waiting_fractions[server_id]);
   }
   std::vector<ServerObservation> observations;
@@ -257,7 +280,7 @@ void ServerAssessor::update_shares(const std::vector<std::string>& overload_reas
     const protocol::ServerId server_id = observations.size();
     const base::Duration write_age = std::chrono::milliseconds(std::max(
         server.report.sync_stall_ms(), awaits_sync_only ? server.report.checkpoint_stall_ms() : 0));
-    const bool is_excused = is_doing_common_work(server, disk_speed);
+    const bool is_excused = excuses[server_id];
     const base::Duration disk_stall =
         is_excused && !awaits_sync_only ? base::Duration() : write_age;
     // A healthy server has a backlog too while it receives replicas.
