@@ -17,6 +17,19 @@ TEST(DiskMeterTest, MeasuresConcurrentWritesTogetherAndIgnoresShortOnesOfTheWal)
   EXPECT_NEAR(meter.get_bytes_per_second(), 1000, 1);
 }
 
+TEST(DiskMeterTest, ForgetsASpeedOnlyIfTheWalHasSinceExceededIt) {
+  for (const uint64_t wal_bytes_per_second : {1000, 2000}) {
+    DiskMeter meter;
+    base::TimePoint now = base::TimePoint() + 1s;
+    meter.record_write(1000, /*is_checkpoint=*/false, now - 1s, now);
+    for (int write_count = 0; write_count < 50; ++write_count) {
+      now += 100ms;
+      meter.record_write(wal_bytes_per_second / 10, /*is_checkpoint=*/false, now - 1ms, now);
+    }
+    EXPECT_NEAR(meter.get_bytes_per_second(), wal_bytes_per_second == 1000 ? 1000 : 0, 1);
+  }
+}
+
 TEST(DiskMeterTest, ReportsTheLargestBacklogWhileTheWalWaitsBehindACheckpoint) {
   DiskMeter meter;
   base::TimePoint now;
