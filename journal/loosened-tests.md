@@ -253,3 +253,20 @@ An [independent review](review-of-server-speed-0.6.0.md) of `4b7d3ea6`, `490157c
 | `GradientOfEachPrecisionIsNearThatOfFloat32` | Unchanged, and it bounds that product's effect: 0.5% for the loss, 0.05 for a logit and 10% for the gradients. It runs only the processor's last integer kernel. |
 | `test_pytorch_module_has_the_same_predictions` | Stricter: it adds empty cells. |
 | The scripts `empty-cell-halves-dcn-gain` and `rotating-host-shuffles-time-order` | Deleted with their fixes, which have ordinary tests in `test_dcn_logs.py`. |
+
+## Changes with eviction trials and slow worker links
+
+[An independent review](review-of-evictions-0.6.0.md), by reading. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `TwoServersAreEvictedAtOnce` | **Looser, like the rule** of one verdict at a time. Two servers now have 2 s instead of 1.2 s, in `AProbationEndsWhenRoomIsNeededUnlessTheServerStalls`, and three have 3.9 s. |
+| `NoSecondServerIsEvictedWhileMostHeartbeatsAreIrregular`, `AServerWhoseLoadDelaysAllHeartbeatsWaitsForAMinute` | **Deleted with their rules.** The tests of common stalls and of the backoff cover less: a second eviction is now delayed and not forbidden, and that server returns after 16 s. |
+| `AServerThatStopsTheJobIsEvictedAfterASecondAndReturnsGradually`, `AServerThatIsEvictedAgainDuringItsReturnWaitsForAMinute`, `AnEvictedServerWithAFewLateHeartbeatsDoesNotReturn`, `AFailoverKeepsScoresAndProbations` | As strict on evictions. Their times of return follow the probation, from 4 s to 16 s. |
+| `AnEvictedServerStaysEvictedAcrossFailovers` | As strict. It waits 20 s longer for the second eviction, and now asserts it. |
+| `CheckpointsEvictNoHealthyServer` | Stricter: as `EvictsNoServerOfSaturatedDisks` it must pass, and always runs |
+| `checkpoint_delay_detector_test.cc` | **Weaker:** the decision moved to the coordinator, and the cases of a slow and of a hung disk were lost. That hid [a bug](bugs/unknown-disk-speeds-excuse-slow-disk.md), whose test has a slow disk again. No test isolates the limit of 4 s for a hung one. |
+| `PrefetchedRunsAreAShareOfTheLimitAlthoughExchangesAreLonger` | As strict: the same fleet and limits, in a function |
+| `FleetSimulation`, `ServerFixture`, `disk_faults.cc` | As strict. The new faults are off by default. |
+| `test_changed_url_without_a_version_publishes_nothing` | As strict. It expects exit status 4 instead of 1. |
+| The deleted scripts of `tests/open_bugs/fleet` | Narrower: their replacements are unit tests and simulations, and not real processes |

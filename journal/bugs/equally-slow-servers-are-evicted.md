@@ -19,4 +19,4 @@ Nine servers on one machine, with disks of 1.1 MiB/s and checkpoints 2.5 s apart
 
 The disks give about 70 units/s without checkpoints. The rest is lost because every push waits for each server's checkpoint in turn; simultaneous ones leave 45.
 
-**Cost:** a disk that hangs during a checkpoint is evicted up to 4 s later, if the other disks are slow or most have yet to write a checkpoint.
+**Cost:** a disk that hangs during a checkpoint is evicted up to 4 s later, if the other disks are slow.

@@ -12,4 +12,4 @@ A server that had to copy a replica reported that it found no source, and that r
 No server is scored while a shard has no synced replica on a live server. A server reports its recovery, and the waits for it count against nobody.
 A report of a missing source is used only once the shard has had a synced replica for 1 s. Nine servers with replays of 6 to 10 s and one empty disk then recover without an eviction.
 
-**Cost:** a slow server is not evicted during its own recovery, unless a WAL write takes 4 s.
+**Cost:** a slow server is not evicted during its own recovery, unless a WAL write takes 4 s or it has [new replicas](recovery-excuses-slow-server.md).
