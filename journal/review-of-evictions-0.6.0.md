@@ -11,7 +11,7 @@ Unless stated, there were six servers and 12 workers, which commit 60 units/s.
 | [A slow disk writes the first checkpoint](bugs/unknown-disk-speeds-excuse-slow-disk.md) | Evicted after 1.7 s | Not within 40 s; 10 units/s | 1.8 s |
 | The same, 12 s after all disks stalled for 0.3 s | 1.6 s | With the first fix only: 7.8 s, 9.9 s and not within 20 s | 1.4 to 1.7 s |
 | [A restart on a slow disk](bugs/recovery-excuses-slow-server.md) | 4 to 6 s | 22 to 25 s | 3.4 s |
-| [Two slow links](bugs/second-slow-link-holds-the-fleet.md) | 26 to 53 units/s | 22 units/s | **Open:** 26 to 42 units/s |
+| [Two slow links](bugs/second-slow-link-holds-the-fleet.md) | 26 to 53 units/s | 22 units/s | **Open:** 17 to 42 units/s |
 
 ## No bug found
 
