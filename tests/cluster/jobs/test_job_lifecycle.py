@@ -1,6 +1,7 @@
 """Consecutive jobs on one cluster, and pausing, resuming and cancelling them."""
 
 import gzip
+import re
 import shutil
 import signal
 import subprocess
@@ -189,8 +190,9 @@ def test_sealed_job_is_exported_from_its_stored_manifest(cluster, tmp_path, crit
     assert read_counts(tmp_path / "out") == expected_counts
 
 
+@pytest.mark.parametrize("advice", ["move the file away", "Add --job-id"])
 @pytest.mark.parametrize("encode", [bytes, gzip.compress], ids=["text", "gzip"])
-def test_sealed_job_is_not_exported_for_new_contents(cluster, tmp_path, encode):
+def test_sealed_job_is_not_exported_for_new_contents(cluster, tmp_path, encode, advice):
     text = generate_criteo_text(1000)
     arguments = write_input(tmp_path, text)
     path = tmp_path / "input" / "night"
@@ -201,9 +203,12 @@ def test_sealed_job_is_not_exported_for_new_contents(cluster, tmp_path, encode):
     path.write_bytes(encode(generate_criteo_text(900).encode()))
     refusal = cluster.run_command("submit", *arguments, check=False)
     assert refusal.returncode == 6 and not (tmp_path / "out" / "model").exists()
-    for expected_text in [f"{path} changed", "Move the file away", "spotps cancel"]:
+    for expected_text in [f"{path} changed", advice, "spotps cancel"]:
         assert expected_text in refusal.stderr
-    path.rename(tmp_path / "moved")
+    if advice == "Add --job-id":
+        arguments += re.search(r"(--job-id) (\d+)", refusal.stderr).groups()
+    else:
+        path.rename(tmp_path / "moved")
     cluster.run_command("submit", *arguments)
     assert read_counts(tmp_path / "out") == count_features(text * 2)
 
