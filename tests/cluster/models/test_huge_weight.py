@@ -138,7 +138,8 @@ def test_dcn_ranks_as_without_weights_if_they_depend_only_on_the_label(tmp_path,
     _, unweighted = predict_negatives("unweighted", 1)
     job, weighted = predict_negatives("weighted", positive_weight)
     expected = unweighted / (unweighted + positive_weight * (1 - unweighted))
-    assert np.mean(np.abs(np.log(weighted / expected))) < 0.15
+    # Two identical jobs differ by 0.14, with a standard deviation of 0.01.
+    assert np.mean(np.abs(np.log(weighted / expected))) < 0.2
     assert job.read_report()["progressive_calibration"] == pytest.approx(1, abs=0.01)
 
 
