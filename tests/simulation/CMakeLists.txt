@@ -24,7 +24,8 @@ add_executable(coordinator_faults_test coordinator_faults_test.cc coordinator_pr
 target_link_libraries(coordinator_faults_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 spotps_add_test(coordinator_faults_test 4)
 
-add_executable(degraded_machine_test degraded_machine_test.cc saturated_fleet_test.cc)
+add_executable(degraded_machine_test degraded_machine_test.cc saturated_fleet_test.cc
+                                     slow_zone_test.cc)
 target_link_libraries(degraded_machine_test PRIVATE spotps_simulation GTest::gmock GTest::gtest_main)
 spotps_add_test(degraded_machine_test 25)
 

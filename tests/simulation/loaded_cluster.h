@@ -20,18 +20,21 @@ struct Load {
   base::Duration warm_up_time = 25s;
   // Of the servers' links, at the rate that the job has without their limit.
   double link_utilization = 0.8;
+  bool has_worker_zones = false;  // Worker i is in the zone of server i % ClusterShape::zone_count.
 };
 
 // Pulls and updates Load::keys_per_unit rows in each unit.
 class LoadWorker {
  public:
-  LoadWorker(SimulatedCluster& cluster, const std::string& name, const Load& load)
+  LoadWorker(SimulatedCluster& cluster, const std::string& name, const std::string& zone,
+             const Load& load)
       : simulator_(cluster.simulator),
         load_(load),
         process_(simulator_, name),
         session_({.coordinators = {cluster.coordinators[0].name, cluster.coordinators[1].name,
                                    cluster.coordinators[2].name},
-                  .name = name},
+                  .name = name,
+                  .zone = zone},
                  process_, cluster.network.add_process(process_, net::PeerRole::kWorker)),
         layout_(cluster.get_job_state().get_spec()) {
     session_.start({.on_granted = [this] { start_next_attempt(); }});
@@ -106,8 +109,11 @@ class LoadedClusterTest : public testing::Test {
                                                              : spdlog::level::off);
     EXPECT_TRUE(cluster.start_job());
     simulator.run_for(1s);
-    while (workers.size() < load.worker_count)
-      workers.emplace_back(cluster, fmt::format("load{}", workers.size()), load);
+    for (size_t index = 0; index < load.worker_count; ++index) {
+      workers.emplace_back(
+          cluster, fmt::format("load{}", index),
+          load.has_worker_zones ? cluster.servers[index % shape.zone_count].zone : "", load);
+    }
     const base::Duration sample_time = load.warm_up_time / 5;
     simulator.run_for(2 * sample_time);
     const Host& server = cluster.servers.front();

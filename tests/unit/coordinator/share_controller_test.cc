@@ -217,6 +217,48 @@ TEST_F(ShareControllerWithZonesTest, AZoneIsEvictedAsAWholeIfMostOfItsMachinesAr
   EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 4, 7}));
 }
 
+class SlowZoneVerdictTest : public ShareControllerWithZonesTest {
+ protected:
+  SlowZoneVerdictTest() { set_zones(9, 3); }
+
+  void wait_for_servers(const std::vector<protocol::ServerId>& server_ids, base::Duration duration,
+                        int units_per_second) {
+    std::ranges::fill(servers, ServerObservation());
+    for (const protocol::ServerId server_id : server_ids) servers[server_id].waiting_fraction = 0.6;
+    run_for(duration, units_per_second);
+  }
+
+  // The queue starts at all machines of zone 1, and after a second remains at one.
+  void slow_down_zone(int units_per_second) {
+    wait_for_servers({1, 4, 7}, 1s, units_per_second);
+    wait_for_servers({4}, 2s, units_per_second);
+  }
+};
+
+TEST_F(SlowZoneVerdictTest, AZoneWithMostOfItsNormalBytesIsEvictedIfTheJobIsFasterWithoutIt) {
+  bytes_per_second = kNormalRate * 6 / 10;
+  slow_down_zone(kNormalRate / 5);
+  EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 4, 7}));
+}
+
+TEST_F(SlowZoneVerdictTest, AZoneThatCostsLessThanItsRemovalIsKept) {
+  wait_for_servers({1, 4, 7}, 30s, kNormalRate * 7 / 10);
+  EXPECT_TRUE(list_evicted_servers().empty());
+}
+
+TEST_F(SlowZoneVerdictTest, AZoneWithItsNormalBytesIsKept) {
+  bytes_per_second = kNormalRate;
+  wait_for_servers({1, 4, 7}, 30s, kNormalRate / 5);
+  EXPECT_TRUE(list_evicted_servers().empty());
+}
+
+TEST_F(SlowZoneVerdictTest, ZonesThatAreSlowInTurnAreKept) {
+  for (protocol::ServerId step = 0; step < 60; ++step) {
+    wait_for_servers({step % 3, step % 3 + 3, step % 3 + 6}, 500ms, kNormalRate / 2);
+    ASSERT_TRUE(list_evicted_servers().empty()) << step;
+  }
+}
+
 TEST_F(ShareControllerWithZonesTest, OneSlowMachineEndsTheReturnOfItsEvictedZone) {
   set_zones(9, 3);
   block_job({1, 4, 7}, 1s);
