@@ -269,9 +269,10 @@ double ShareController::get_suspicion(protocol::ServerId server_id) const {
          base::to_seconds(kMaxExcess * trial_.get_backoff_factor());
 }
 
-// As in get_suspicion, a zone needs less lost time if it has been evicted before.
+// As in get_suspicion, a zone needs less lost time if it has been evicted before. A job that has
+// stopped has no rate to compare; the servers' scores and ReachabilityPolicy find its cause.
 void ShareController::judge_zones(const Interval& interval) {
-  if (trial_.is_settling(update_time_)) return;
+  if (trial_.is_settling(update_time_) || get_time_without_commits() >= rpc::kNodeTimeout) return;
   const ZoneScores& zones = scores_.get_zones();
   const double reference_rate = scores_.get_reference_rate();
   for (const std::string& zone : zones.list_suspects()) {
@@ -289,12 +290,13 @@ void ShareController::judge_zones(const Interval& interval) {
         zones.get_majority_loss(zone) < base::scale_duration(min_loss, kMinSharedSuspicion)) {
       continue;
     }
-    // The other machines keep at least their part of the rate.
+    // Without the zone, the other machines keep at least their part of the reference rate.
     const double remaining_fraction = compute_remaining_fraction(zone, interval);
-    const double expected_rate =
-        std::max(remaining_fraction * reference_rate, was_evicted ? rate_while_evicted : 0);
     const double rate = zones.get_progress(zone) * reference_rate;
-    if (remaining_fraction == 0 || expected_rate <= EvictionTrial::kMinGain * rate) continue;
+    const bool is_faster_without =
+        rate < remaining_fraction * reference_rate ||
+        (was_evicted && EvictionTrial::kMinGain * rate < rate_while_evicted);
+    if (remaining_fraction == 0 || !is_faster_without) continue;
     evict_zone(zone, was_evicted ? kMaxFaultCount : kSlowFaultCount, interval);
     return trial_.start(rate, /*is_eviction=*/true, update_time_);
   }
