@@ -44,4 +44,16 @@ With seed 1, the slow link's first eviction comes at the same moment as before. 
 The overlapping faults last 1 to 20 s, so longer probations only cost there; keeping the whole share for half of the machines gave 48%. Three disks that hang together, on machines of different zones, are evicted within 4 s instead of about 1 s.
 
 A fault that begins on all machines at once can still evict a server or two, before the backoff and the falling normal rate end that. A healthy server that alone stops the job for a second is still evicted, and its trial pays.
-Nothing here was run on separate machines.
+
+## On separate machines
+
+One integer job ran on 24 servers in three zones, with about 800 workers and 2,500 units/s.
+
+| Fault | Result |
+|---|---|
+| All disks slow for 30 s | No eviction |
+| None | One server took up to 376 ms per push against a median of 23 ms, and lost a quarter of its share |
+| One zone's links at 200 Mbit/s for 30 s | About 430 units/s throughout. Three single servers were evicted, one of them in another zone, and [never the zone](bugs/slow-zone-is-missed-after-other-faults.md) |
+| One zone's disks slow | The zone was evicted within 2 s |
+
+Zones have had a score of their own since. It has not run on separate machines.

@@ -1,5 +1,6 @@
 #include "coordinator/cluster/share_controller.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "rpc/timing.h"
@@ -239,6 +240,13 @@ TEST_F(SlowZoneVerdictTest, AZoneWithMostOfItsNormalBytesIsEvictedIfTheJobIsFast
   bytes_per_second = kNormalRate * 6 / 10;
   slow_down_zone(kNormalRate / 5);
   EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 4, 7}));
+}
+
+// An expected failure: journal/bugs/slow-zone-is-missed-after-other-faults.md.
+TEST_F(SlowZoneVerdictTest, AZoneThatHalvesTheRateIsEvictedAlthoughFewWorkersWaitForIt) {
+  for (const protocol::ServerId server_id : {1, 4, 7}) servers[server_id].waiting_fraction = 0.04;
+  run_for(30s, kNormalRate * 45 / 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_evicted_servers().size(), 3), "");
 }
 
 TEST_F(SlowZoneVerdictTest, AZoneThatCostsLessThanItsRemovalIsKept) {
