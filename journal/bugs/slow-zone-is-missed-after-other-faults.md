@@ -1,10 +1,10 @@
 # A zone behind moderately slow links can keep its replicas
 
-- **Status:** open
+- **Status:** partly fixed
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** a run on 24 server machines
-- **Test:** `tests/unit/coordinator/share_controller_test.cc::SlowZoneVerdictTest.AZoneThatHalvesTheRateIsEvictedAlthoughFewWorkersWaitForIt`
+- **Test:** `tests/unit/coordinator/share_controller_test.cc::SlowZoneVerdictTest.AZoneThatHalvesTheRateIsEvictedAlthoughFewWorkersWaitForIt` (expected to fail)
 - **Known issue:** A zone whose slow links about halve the rate can keep its replicas if few workers wait for its servers, mostly right after another fault. The job then runs at about 70% of its rate without that zone. Drain the zone's servers.
 
 [On separate machines](../eviction-trials.md#on-separate-machines), one of three zones had links of 200 Mbit/s for 30 s. The rate fell from 2,500 to 430 units/s, and the zone was never evicted.
@@ -35,11 +35,11 @@ A server counts only while its bytes are below 80% of the usual ones, or 25% whi
 | 12 server processes and 48 workers on one machine, links of 18 Mbit/s; 160 units/s without the zone | Never evicted in two runs; 106 and 110 units/s | Evicted after 2.8 s in one run; 166 units/s |
 | The same after slow disks, while a server of another zone stays slow | Never evicted in two runs; 95 and 107 units/s | Evicted after 6.8 s in one run, with 149 units/s; never in the other, with 117 |
 
-Seven more runs used drafts with the same scores. Six evicted the zone, after 2.8 to 12.3 s; the latest had a failover, which forgets the zones' scores.
+Seven more runs used drafts with the same scores. Six evicted the zone, after 2.8 to 12.3 s; the slowest had a failover, which forgets the zones' scores.
 
 | Draft | Result |
 |---|---|
-| Progress relative to the normal rate | It had fallen from 240 to 170 units/s within 2 s, because the zone's workers stopped the job before any server was blamed. The zone stayed. |
+| Progress relative to the normal rate | It had fallen from 209 to 171 units/s within 2 s, because the zone's workers stopped the job before any server was blamed. The zone stayed. |
 | A returning zone is judged like a new one | It got its whole share back, and kept the simulated job at 53% of the normal rate. |
 | A verdict also while nothing commits | With 2 of 30 seeds, it evicted one zone when five of six servers were unreachable. |
 
