@@ -12,3 +12,4 @@ One machine has no links, and too few cores. A quarter of the fleet has the nigh
 4. Do the 8-bit forward pass and the longer runs keep the log-loss of 750M rows with higher-order terms? One machine cannot train that many.
 5. Do the integer jobs that [collapsed or evicted healthy servers](eviction-trials.md) now keep their rate and their servers, with 800 workers and 24 servers on separate machines? One machine has one disk and no power loss.
 6. How long does the whole night take, cold and through the loss of a zone, and where does its time go? That needs the whole fleet.
+7. That night's runs stayed short, because of a limit on their time. What do they gain without it on slow machines, and is the log-loss of the night's generator the same? A quarter of the fleet suffices.

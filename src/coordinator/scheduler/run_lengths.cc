@@ -71,9 +71,12 @@ int64_t RunLengths::choose_run_length(const WorkerState& worker, UnitIndex index
   const base::Duration unit_time = progress_.is_loading()
                                        ? progress_.get_emulated_time()
                                        : context_.timing.get_expected_time(worker);
-  const double length = std::max(
-      std::min(share * open_count, count_units_within(context_.options.run_time, unit_time)),
-      get_min_run_length(open_count, unit_time, worker.max_run_length));
+  // unit_time includes a prefetched run's wait for the worker's other runs.
+  const base::Duration max_time =
+      context_.options.run_time * (progress_.get_spec().max_pipeline_depth() + 1);
+  const double length =
+      std::max(std::min(share * open_count, count_units_within(max_time, unit_time)),
+               get_min_run_length(open_count, unit_time, worker.max_run_length));
   return static_cast<int64_t>(std::clamp<double>(length, 1, worker.max_run_length));
 }
 

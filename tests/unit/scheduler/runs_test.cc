@@ -64,9 +64,8 @@ TEST(RunsTest, RunsStayWithinTheLimitOnUnitsInFlight) {
 }
 
 // The limit on units in flight is ten for each worker.
-double measure_prefetched_run_length(uint32_t worker_count, base::Duration run_time) {
+double measure_prefetched_run_length(uint32_t worker_count) {
   FleetOptions options = make_submitter_options(worker_count);
-  options.scheduler.run_time = run_time;
   options.scheduling.set_max_pipeline_depth(1);
   options.scheduling.set_max_run_length(16);
   options.scheduling.set_max_units_in_flight(uint64_t{10} * worker_count);
@@ -81,12 +80,12 @@ double measure_prefetched_run_length(uint32_t worker_count, base::Duration run_t
 }
 
 TEST(RunsTest, PrefetchedRunsAreAShareOfTheLimitAlthoughExchangesAreLonger) {
-  EXPECT_NEAR(measure_prefetched_run_length(12, kRunTime), 5, 1);
+  EXPECT_NEAR(measure_prefetched_run_length(12), 5, 1);
 }
 
 TEST(RunsTest, OnlyALargeFleetHasFewerThanTwoPrefetchedRunsForEachWorker) {
-  EXPECT_NEAR(measure_prefetched_run_length(4, 1s), 5, 0.5);
-  EXPECT_NEAR(measure_prefetched_run_length(200, 1s), 7, 0.5);
+  EXPECT_NEAR(measure_prefetched_run_length(4), 5, 0.5);
+  EXPECT_NEAR(measure_prefetched_run_length(200), 7, 0.5);
 }
 
 TEST(RunsTest, PrefetchingWorkerGetsItsNextRunAtOnceUnlessItIsLate) {
