@@ -203,3 +203,9 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 - [The duration of a replay](replay-time.md)
 - [A deep job's servers: CPU time by part, and the tail of a pull](server-cpu-time.md)
 - [A worker is as slow as its whole attempt](slow-worker-links.md)
+- [The dcn worker's speed: 8-bit products with VNNI](dcn-vnni.md)
+- [Review of the changes to `dcn` and the gate for 0.6.0](review-of-dcn-0.6.0.md)
+- [Review of eviction trials and of the scheduler's changes](review-of-evictions-0.6.0.md)
+- [Review of the fixes to input and jobs in 0.6.0](review-of-input-and-jobs-0.6.0.md)
+- [Review of the servers' speed changes for 0.6.0](review-of-server-speed-0.6.0.md)
+- [The start of `train`, and the speed of `lr`](train-start.md)
