@@ -45,14 +45,14 @@ A server's machine spent 28% of its time in our code, 10% in our system calls, 3
 
 - **Longer runs lost on small fleets** (`train --model dcn`, three alternating runs). Two workers took 42 to 53 s for 4M rows instead of 36 to 38, with a log-loss of 0.426 to 0.430 instead of 0.424;
   one worker, three and seven were within the noise. A run that is 3/8 of the limit leaves room for only one more. So up to 12 workers still have two runs each.
-- **Not kept: a pull that need not include its worker's latest commit.** Such a pull waits 20 to 40 ms longer for the slowest apply. But with longer runs only an eighth of the pulls follow a commit so closely,
+- **Not kept: a pull that need not include its worker's latest commit.** Such a pull waits 20 to 40 ms longer for the slowest apply. But with longer runs only a tenth of the pulls follow a commit so closely,
   so the probe could gain 1% to 2.5% of a round, and partly by reading older rows.
 - **Not resolved: reading from the other zone sooner,** at 1.5 times the latency instead of 3, and other run lengths. On half of the fleet, equal jobs of 12 s had 7.8 to 10M examples/s, as the next section explains.
 
 ## The tail is a server without its processors
 
-On that half fleet, 0.5.0 had 6.5M examples/s, and the new code 7.8 to 10.3 in seven jobs. Three of the 12 servers lost 25% to 65% of their time to other tenants, for tens of seconds.
-A stage took 138 ms on average while one lost 60%, and 44 ms while the worst lost 29%. The coordinator measured their speeds within 3 s, but on a later fleet it needed 5 to 25 s for each move, and by then another server was the slow one.
+On that half fleet, 0.5.0 had 6.5M examples/s, and the new code 7.8 to 10.3 in seven jobs. Three or four of the 12 servers lost 25% to 65% of their time to other tenants, for tens of seconds.
+A stage took 138 ms on average while one lost 60%, and 44 ms while the worst lost 29%. The coordinator measured their speeds within 3 s, but in a longer job its later estimates came 18 to 55 s apart, and by then another server was often the slow one.
 
 ## Against 0.5.0
 
@@ -114,7 +114,7 @@ The slowest reassignment took 5.4 s.
 | All disks write 25 MiB/s, for 30 s | 20 evictions; down to 29 units/s | No eviction; 400 to 800 units/s |
 | One zone's disks write 15 MiB/s | Evicted, taken back and evicted again | Evicted once, within 2 s |
 | One zone's links have 200 Mbit/s, for 30 s | 25 evictions; 260 units/s | **430 units/s, and the zone stayed.** One of its servers was evicted. |
-| Power loss of all servers and coordinators, twice | Six evictions; no commits for 16 and 14 s | No eviction; 11 and 10 s, of which 4.5 were without power |
+| Power loss of all servers and coordinators, twice | Six evictions; no commits for 16 and 14 s | No eviction; 11 and 10 s, of which about 5 were without power |
 
 Without a fault, one server lost a quarter of its replicas as slower than the others.
 

@@ -18,7 +18,7 @@ import traceback
 LIBRARY_DIRECTORY = pathlib.Path(__file__).resolve().parent
 SPOTPS = pathlib.Path("build/spotps").resolve()
 PORTS = {"coordinator": 7400, "server": 7401}
-ROUTER_ADDRESS, OPERATOR_ADDRESS = "10.77.0.1", "10.77.2.1"
+ROUTER_ADDRESS, OPERATOR_ADDRESS = "10.91.0.1", "10.91.2.1"
 
 
 def run_in_namespaces(main_function, timeout_seconds=290):
@@ -75,7 +75,7 @@ def run_command(*arguments, input_text=None):
 
 
 def get_machine_address(index):
-    return f"10.77.1.{index + 1}"
+    return f"10.91.1.{index + 1}"
 
 
 def send_signal(process, signal_number):
@@ -214,7 +214,7 @@ class Cluster:
         run_command("nft", "-f", "-", input_text="\n".join(lines) + "\n")
 
     def cut_network(
-        self, addresses, peers=("10.77.0.0/16",), direction="both", peer_port=None, condition=""
+        self, addresses, peers=("10.91.0.0/16",), direction="both", peer_port=None, condition=""
     ):
         """Drops packets. condition is an nftables expression that selects a part of them."""
         hosts, peer_hosts = ("{ " + ", ".join(group) + " }" for group in (addresses, peers))
@@ -365,7 +365,7 @@ class Cluster:
         number = next(self.identifiers)
         name, address = (
             f"worker-{number}",
-            address or f"10.77.{128 + number // 250}.{number % 250 + 1}",
+            address or f"10.91.{128 + number // 250}.{number % 250 + 1}",
         )
         if command[:2] == [SPOTPS, "worker"]:
             command = [*command, "--name", name]

@@ -12,7 +12,7 @@ MEBIBYTE = 1 << 20
 
 
 def get_worker_address(zone, index):
-    return f"10.77.{128 + zone}.{index + 1}"
+    return f"10.91.{128 + zone}.{index + 1}"
 
 
 def sleep_until(monotonic_time):
