@@ -69,7 +69,8 @@ A quarter of the fleet and 750M generated rows, without revocations, in this ord
 | Seed 2 | New, with `bfloat16` | Stopped at 201 | 3.6 | |
 | The night's | New | Stopped at 161 | 4.4 | |
 | | 0.5.0 | 228 | 3.6 | 0.11481 |
-PAIR
+| Zen 3, the night's | New, with the final run lengths | 213 | 3.8 | 0.11479 |
+| | 0.5.0 | 227 | 3.5 | 0.11479 |
 
 **The new log-loss is 0.03% and 0.05% higher with higher-order terms,** at the edge of the allowed 0.05%; 0.03% of it remains with short runs. The job that would have separated the 8-bit forward pass from 0.6.0's other changes
 was stopped by a timeout that I had set too short, like the next one, in which two servers lost half of their time. The forward pass has had finer scales since, which no fleet with VNNI has run.
@@ -102,7 +103,8 @@ At `f3fee6d7`, on Zen 3, where neither the new gradient nor the servers' AVX-512
 ### Runs that stayed short
 
 That night's runs had 14,500 rows, and an example still cost 262 bytes. A run may compute for 250 ms, and its measured time includes the wait for the worker's other run. So on slow machines the limit shortened the runs,
-more of them fitted in flight, and each waited longer. The limit now allows for that wait. RESULT
+more of them fitted in flight, and each waited longer. The limit now allows for that wait.
+In the last pair of jobs above, on Zen 3, an example then cost 217 bytes against 0.5.0's 286, and the workers 42 us against 45; the rate was 7% higher. The whole night has not run with this change.
 
 ## The integer jobs
 
@@ -113,7 +115,7 @@ The slowest reassignment took 5.4 s.
 |---|---|---|
 | All disks write 25 MiB/s, for 30 s | 20 evictions; down to 29 units/s | No eviction; 400 to 800 units/s |
 | One zone's disks write 15 MiB/s | Evicted, taken back and evicted again | Evicted once, within 2 s |
-| One zone's links have 200 Mbit/s, for 30 s | 25 evictions; 260 units/s | **430 units/s, and the zone stayed.** One of its servers was evicted. |
+| One zone's links have 200 Mbit/s, for 30 s | 25 evictions; 260 units/s | **430 units/s, and the zone stayed.** One of its servers was evicted. [Partly fixed since.](bugs/slow-zone-is-missed-after-other-faults.md) |
 | Power loss of all servers and coordinators, twice | Six evictions; no commits for 16 and 14 s | No eviction; 11 and 10 s, of which about 5 were without power |
 
 Without a fault, one server lost a quarter of its replicas as slower than the others.
