@@ -115,7 +115,7 @@ The slowest reassignment took 5.4 s.
 |---|---|---|
 | All disks write 25 MiB/s, for 30 s | 20 evictions; down to 29 units/s | No eviction; 400 to 800 units/s |
 | One zone's disks write 15 MiB/s | Evicted, taken back and evicted again | Evicted once, within 2 s |
-| One zone's links have 200 Mbit/s, for 30 s | 25 evictions; 260 units/s | **430 units/s, and the zone stayed.** One of its servers was evicted. [Partly fixed since.](bugs/slow-zone-is-missed-after-other-faults.md) |
+| One zone's links have 200 Mbit/s, for 30 s | 25 evictions; 260 units/s | **430 units/s, and the zone stayed.** One of its servers was evicted. [Still open.](bugs/slow-zone-is-missed-after-other-faults.md) |
 | Power loss of all servers and coordinators, twice | Six evictions; no commits for 16 and 14 s | No eviction; 11 and 10 s, of which about 5 were without power |
 
 Without a fault, one server lost a quarter of its replicas as slower than the others.

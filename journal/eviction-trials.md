@@ -56,4 +56,4 @@ One integer job ran on 24 servers in three zones, with about 800 workers and 2,5
 | One zone's links at 200 Mbit/s for 30 s | About 430 units/s throughout. Three single servers were evicted, one of them in another zone, and [never the zone](bugs/slow-zone-is-missed-after-other-faults.md) |
 | One zone's disks slow | The zone was evicted within 2 s |
 
-Zones have had a score of their own since. It has not run on separate machines.
+A score for each zone was tried and [reverted](review-of-evictions-0.6.0.md#the-zones-scores).

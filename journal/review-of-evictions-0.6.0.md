@@ -32,6 +32,32 @@ Unless stated, there were six servers and 12 workers, which commit 60 units/s.
 
 No run stopped for want of a synced replica.
 
+## The zones' scores
+
+A later test ran [the zones' scores](bugs/slow-zone-is-missed-after-other-faults.md) in the simulation only: six servers in three zones, links at 80% of their capacity, 18 workers, and 30 s after each fault.
+**They evicted zones wrongly, and were reverted.** Each cell counts the seeds, of six, that evicted a zone's number of servers, and gives the mean rate's range over all six, relative to the normal rate.
+
+| Fault | Without the scores | With them |
+|---|---|---|
+| All links 3 times slower, one zone's another 1.3 times | 0; 40% to 43% | 1; 31% to 43% |
+| All links 4 times slower, one zone's another 1.3 times | 1; 23% to 32% | 5; 23% to 31% |
+| The same with 12 servers and 36 workers | 1; 24% to 30% | 5; 22% to 30% |
+| All disks at 1/20 of their load, one zone's at 1/26 | 1; 11% to 14% | 5; 11% to 14% |
+| All links 6 times slower, one zone's another 1.3 times | [5](bugs/slightly-slower-zone-is-evicted-in-a-slow-fleet.md); 15% to 21% | 6; 15% |
+| Two zones; all links 4 times slower, one zone's another 1.3 times | 6; 18% to 19% | 6; 15% to 17% |
+| Two zones; one zone's links 3 times slower | 0; 51% to 53% | 6; 66% to 68%, with all replicas in one zone |
+
+The verdict assumed that the other zones would keep their part of the last minute's rate, which is false when they have slowed down too.
+No small fix is certain: the other zones' bytes and waits look the same whether they have spare capacity or not.
+
+With the scores, nothing was evicted in three to six seeds of each of these:
+
+- Equal zones with saturated links, with links 2 to 6 times slower, or with disks at 1/5 or 1/20 of their load.
+- One zone's links 1.3 to 2 times slower, or with 10 or 30 ms more delay. With two zones, one or both 2 times slower.
+- Half of the workers lost, 100 ms of delay on all workers' links in place of slow input, or another zone lost, each with a slower or a more distant zone.
+
+A job's end, and a fault at its start, were not tried.
+
 ## Not tried
 
 - Built-in models on real input, and so the shared last parts and the longer runs of `dcn`. Those changes were only read.

@@ -1,11 +1,11 @@
 # A zone behind moderately slow links can keep its replicas
 
-- **Status:** partly fixed
+- **Status:** open
 - **Severity:** 2
 - **Area:** Servers
 - **Found by:** a run on 24 server machines
-- **Test:** `tests/unit/coordinator/share_controller_test.cc::SlowZoneVerdictTest.AZoneThatHalvesTheRateIsEvictedAlthoughFewWorkersWaitForIt` (expected to fail)
-- **Known issue:** A zone whose slow links about halve the rate can keep its replicas if few workers wait for its servers, mostly right after another fault. The job then runs at about 70% of its rate without that zone. Drain the zone's servers.
+- **Test:** `tests/simulation/slow_zone_test.cc::SlowZoneTest.IsEvictedAfterOtherFaults` (expected to fail)
+- **Known issue:** A zone whose slow links still carry over a third of their traffic can keep its replicas. The job then runs at about two thirds of its rate without that zone, or less. Drain the zone's servers.
 
 [On separate machines](../eviction-trials.md#on-separate-machines), one of three zones had links of 200 Mbit/s for 30 s. The rate fell from 2,500 to 430 units/s, and the zone was never evicted.
 
@@ -18,9 +18,10 @@ The earlier faults of that job were suspected, but the simulation misses the zon
 2. After a few seconds the whole queue is at the zone's busiest machine, so most of its machines no longer look slow.
 3. During any copy the tolerated progress is a quarter, which the bytes exceed. Meanwhile the normal rate follows the slow one within seconds.
 
-## What is fixed
+## A reverted fix
 
-Each zone has a score (`ZoneScores`), measured in commits. A zone is evicted if all of these hold:
+Commits `c69a8902` and `60296e06` were reverted, because they [evicted a slightly slower zone when the whole fleet slowed down](../review-of-evictions-0.6.0.md#the-zones-scores).
+They gave each zone a score, measured in commits, and evicted a zone if all of these held:
 
 - The job has lost 0.9 s in waits for any of its machines, beyond twice the loss to any other zone. The backoff applies.
 - It has lost half as much in waits for most of its machines at once.
@@ -43,7 +44,7 @@ Seven more runs used drafts with the same scores. Six evicted the zone, after 2.
 | A returning zone is judged like a new one | It got its whole share back, and kept the simulated job at 53% of the normal rate. |
 | A verdict also while nothing commits | With 2 of 30 seeds, it evicted one zone when five of six servers were unreachable. |
 
-## What remains
+## What that fix missed
 
 In the two seeds that miss, the job runs at 41% to 45%, but few workers report most of the zone's servers as late. The zone's own workers probably hold the others at the staleness bound.
 The waits for most machines then never reach their threshold. A lower one was not tried, because it needs runs that show that equally slow servers stay.

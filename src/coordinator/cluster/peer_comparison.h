@@ -15,10 +15,6 @@
 
 namespace spotps::coordinator {
 
-// While the job progresses, a score falls by kScoreLeak each second, and decays exponentially.
-constexpr double kScoreLeak = 0.1;
-constexpr double kScoreDecaySeconds = 4;
-
 // The longest stall of one server in the last 5 to 10 s, up to rpc::kNodeTimeout. Stalls that all
 // machines have need not coincide.
 class RecentStall {

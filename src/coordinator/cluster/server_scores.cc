@@ -13,17 +13,14 @@ const double kNormalSeconds = base::to_seconds(rpc::kReassignmentDeadline / 2);
 const double kSuspiciousNormalSeconds = 10 * kNormalSeconds;
 // Workers notice an intermittent fault only for a part of the time that it costs.
 const double kBlameSeconds = base::to_seconds(2 * rpc::kWorkerHeartbeatInterval);
+// While the job progresses, a score falls by kScoreLeak each second, and decays exponentially.
+constexpr double kScoreLeak = 0.1;
+constexpr double kDecaySeconds = 4;
 // A disk may be hung although the others have stalled too, so they excuse at most this much.
 const double kMaxMedianSeconds = base::to_seconds(rpc::kMaxTimeoutExtension);
 
 double compute_progress(double rate, double normal_rate) {
   return rate > 0 ? std::min(rate / std::max(normal_rate, 1e-9), 1.0) : 0;
-}
-
-// A server with a hung disk still receives stages.
-double compute_byte_progress(const ServerActivity& activity, const base::RateAverage& bytes,
-                             double normal_rate) {
-  return activity.is_disk_stalled ? 0 : compute_progress(bytes.get_rate(), normal_rate);
 }
 
 }  // namespace
@@ -57,35 +54,8 @@ void ServerScores::update(const pb::ShardMap& map, std::span<const ServerActivit
   const double averaging_seconds =
       get_max_excess() > base::Duration::zero() ? kSuspiciousNormalSeconds : kNormalSeconds;
   normal_units_.add_sample(unit_count, seconds, averaging_seconds);
-  if (scored_count == 0) return;
-  normal_bytes_.add_sample(total_bytes / scored_count, seconds, averaging_seconds);
-  update_zones(map, activities, unit_count, duration);
-}
-
-// A slow zone's workers stop the job before any server is blamed, so the normal rates fall.
-void ServerScores::update_zones(const pb::ShardMap& map, std::span<const ServerActivity> activities,
-                                double unit_count, base::Duration duration) {
-  const double seconds = base::to_seconds(duration);
-  const auto scored_count =
-      static_cast<double>(std::ranges::count(activities, true, &ServerActivity::is_scored));
-  long_term_units_.add_sample(get_normal_rate() * seconds / scored_count, seconds,
-                              kSuspiciousNormalSeconds);
-  long_term_bytes_.add_sample(normal_bytes_.get_rate() * seconds, seconds,
-                              kSuspiciousNormalSeconds);
-  reference_rate_ = std::max(get_normal_rate(), scored_count * long_term_units_.get_rate());
-  if (reference_rate_ * seconds <= 0) return;
-  const double reference_bytes = std::max(normal_bytes_.get_rate(), long_term_bytes_.get_rate());
-  std::vector<std::optional<double>> blames(servers_.size());
-  for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-    const ServerActivity& activity = activities[server_id];
-    if (!activity.is_scored) continue;
-    const Server& server = servers_[server_id];
-    const bool is_slow = compute_byte_progress(activity, server.recent_bytes, reference_bytes) <
-                         activity.tolerated_zone_progress;
-    // Up to half of the workers are in that zone, and blame their own links.
-    blames[server_id] = is_slow ? std::min(2 * server.blame, 1.0) : 0;
-  }
-  zones_.update(map, blames, unit_count / (reference_rate_ * seconds), duration);
+  if (scored_count > 0)
+    normal_bytes_.add_sample(total_bytes / scored_count, seconds, averaging_seconds);
 }
 
 void ServerScores::update_score(Server& server, const ServerActivity& activity,
@@ -94,15 +64,19 @@ void ServerScores::update_score(Server& server, const ServerActivity& activity,
   server.blame = std::max(std::min(2 * activity.waiting_fraction, 1.0),
                           server.blame - seconds / kBlameSeconds);
   const double job_progress = compute_progress(get_recent_rate(), get_normal_rate());
-  const double progress = std::max(
-      job_progress, compute_byte_progress(activity, server.recent_bytes, normal_bytes_.get_rate()));
+  // A server with a hung disk still receives stages.
+  const double byte_progress =
+      activity.is_disk_stalled
+          ? 0
+          : compute_progress(server.recent_bytes.get_rate(), normal_bytes_.get_rate());
+  const double progress = std::max(job_progress, byte_progress);
   const double shortfall =
       progress < activity.tolerated_progress ? 1 - progress / activity.tolerated_progress : 0;
   // Workers blame no server while most disks stall.
   const double weight = activity.is_disk_stalled ? std::max(server.blame, shortfall) : server.blame;
   const double cost = std::max(weight * shortfall, server.blame * activity.min_cost);
   const double decay = kScoreLeak * std::max(job_progress, 1 - weight) +
-                       job_progress * server.score_seconds / kScoreDecaySeconds;
+                       job_progress * server.score_seconds / kDecaySeconds;
   server.score_seconds += seconds * (cost - decay);
   server.waited_seconds += seconds * weight;
   server.lost_seconds += seconds * weight * shortfall;

@@ -6,7 +6,6 @@
 #include "base/executor.h"
 #include "base/rate_average.h"
 #include "coordinator/cluster/peer_comparison.h"
-#include "coordinator/cluster/zone_scores.h"
 #include "protocol/identifiers.h"
 #include "protocol/log.pb.h"
 
@@ -23,8 +22,6 @@ struct ServerActivity {
   double transferred_bytes = 0;
   // The fraction of the normal progress below which time counts as lost.
   double tolerated_progress = 1;
-  // The fraction of the normal bytes below which the waits for it count against its zone.
-  double tolerated_zone_progress = 1;
   // The fraction of the workers' wait that counts as lost although the progress is normal.
   double min_cost = 0;
 };
@@ -59,11 +56,7 @@ class ServerScores {
 
   void reset_score(protocol::ServerId server_id) { servers_[server_id] = {}; }
 
-  ZoneScores& get_zones() { return zones_; }
-
-  // All are in units per second. The reference is what the zones' progress is relative to: the
-  // normal rate, or the last minute's for this number of servers if that is higher.
-  double get_reference_rate() const { return reference_rate_; }
+  // Both are in units per second.
   double get_normal_rate() const { return normal_units_.get_rate(); }
   double get_recent_rate() const { return recent_units_.get_rate(); }
 
@@ -82,20 +75,13 @@ class ServerScores {
     RecentStall peak_score;
   };
 
-  void update_zones(const pb::ShardMap& map, std::span<const ServerActivity> activities,
-                    double unit_count, base::Duration duration);
   void update_score(Server& server, const ServerActivity& activity, double seconds) const;
   void compare_scores(const pb::ShardMap& map, std::span<const ServerActivity> activities);
 
   std::vector<Server> servers_;
-  ZoneScores zones_;
   base::RateAverage recent_units_;
   base::RateAverage normal_units_;
   base::RateAverage normal_bytes_;  // Of the mean scored server.
-  // Both are averages of the normal rates, for each scored server.
-  base::RateAverage long_term_units_;
-  base::RateAverage long_term_bytes_;
-  double reference_rate_ = 0;
 };
 
 }  // namespace spotps::coordinator

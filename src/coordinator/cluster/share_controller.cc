@@ -84,13 +84,11 @@ std::vector<ShareController::Reduction> ShareController::update(
   }
   scores_.update(map, activities, unit_count, interval.duration);
   trial_.update(unit_count, interval.duration, interval.is_fully_synced, now);
-  judge_zones(interval);
   judge_slowest_server(interval);
   for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
     Server& server = servers_[server_id];
     if (server.is_lost || interval.replica_counts[server_id] == 0 || server.share == 0)
       scores_.reset_score(server_id);
-    if (is_evicted(server_id)) server.rate_while_evicted = scores_.get_normal_rate();
     if (!server.is_lost) restore_share(server, interval);
   }
   limit_reductions(interval);
@@ -106,7 +104,6 @@ void ShareController::end_probations() {
 void ShareController::reset_scores() {
   for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id)
     scores_.reset_score(server_id);
-  scores_.get_zones().reset();
 }
 
 ShareController::Interval ShareController::make_interval(
@@ -116,14 +113,12 @@ ShareController::Interval ShareController::make_interval(
                     .duration = now - std::exchange(update_time_, now),
                     .replica_counts = protocol::count_replicas(map),
                     .is_awaited = std::vector<bool>(observations.size()),
-                    .has_unsynced_replica = std::vector<bool>(observations.size()),
                     .is_replaceable = list_replaceable_servers(map, observations)};
   for (const auto& shard : map.shards()) {
     bool is_available = false;
     for (const auto& replica : shard.replicas()) {
       const ServerObservation& observation = observations[replica.server_id()];
       interval.is_fully_synced &= replica.synced();
-      if (!replica.synced()) interval.has_unsynced_replica[replica.server_id()] = true;
       is_available |= replica.synced() && !observation.is_lost && !observation.is_undecided;
       if (replica.has_absent_server_id()) interval.is_awaited[replica.absent_server_id()] = true;
     }
@@ -226,24 +221,19 @@ ServerActivity ShareController::take_activity(protocol::ServerId server_id,
   const bool may_try =
       trial_.has_paid() || (is_intermittent(server) && (server.share < 1 || has_rate_fallen));
   const bool is_copying = !interval.is_fully_synced && server.fault_count == 0;
-  const auto get_tolerated_progress = [&](bool is_slowed_by_copies) {
-    if (observation.lacks_capacity) return 0.0;
-    return is_slowed_by_copies ? kToleratedProgressWhileCopying : kToleratedProgress;
-  };
-  return {
-      .is_scored = !server.is_lost && !observation.is_undecided && server.share > 0 &&
-                   interval.replica_counts[server_id] > 0 && !interval.is_shard_unavailable,
-      .waiting_fraction = observation.waiting_fraction,
-      .is_disk_stalled = observation.is_disk_stalled,
-      .is_intermittent = is_intermittent(server),
-      .transferred_bytes =
-          static_cast<double>(byte_count - std::min(previous_byte_count, byte_count)),
-      .tolerated_progress = get_tolerated_progress(is_copying),
-      // The sources of copies are in several zones, but all receivers may be in one.
-      .tolerated_zone_progress = get_tolerated_progress(interval.has_unsynced_replica[server_id]),
-      .min_cost = may_try && interval.is_fully_synced && interval.is_replaceable[server_id]
-                      ? (is_intermittent(server) ? kIntermittentTrialCost : kTrialCost)
-                      : 0};
+  return {.is_scored = !server.is_lost && !observation.is_undecided && server.share > 0 &&
+                       interval.replica_counts[server_id] > 0 && !interval.is_shard_unavailable,
+          .waiting_fraction = observation.waiting_fraction,
+          .is_disk_stalled = observation.is_disk_stalled,
+          .is_intermittent = is_intermittent(server),
+          .transferred_bytes =
+              static_cast<double>(byte_count - std::min(previous_byte_count, byte_count)),
+          .tolerated_progress = observation.lacks_capacity ? 0
+                                : is_copying               ? kToleratedProgressWhileCopying
+                                                           : kToleratedProgress,
+          .min_cost = may_try && interval.is_fully_synced && interval.is_replaceable[server_id]
+                          ? (is_intermittent(server) ? kIntermittentTrialCost : kTrialCost)
+                          : 0};
 }
 
 void ShareController::add_fault(Server& server, int min_fault_count) const {
@@ -269,39 +259,6 @@ double ShareController::get_suspicion(protocol::ServerId server_id) const {
          base::to_seconds(kMaxExcess * trial_.get_backoff_factor());
 }
 
-// As in get_suspicion, a zone needs less lost time if it has been evicted before. A job that has
-// stopped has no rate to compare; the servers' scores and ReachabilityPolicy find its cause.
-void ShareController::judge_zones(const Interval& interval) {
-  if (trial_.is_settling(update_time_) || get_time_without_commits() >= rpc::kNodeTimeout) return;
-  const ZoneScores& zones = scores_.get_zones();
-  const double reference_rate = scores_.get_reference_rate();
-  for (const std::string& zone : zones.list_suspects()) {
-    int fault_count = kMaxFaultCount;
-    double rate_while_evicted = reference_rate;
-    for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-      const Server& server = servers_[server_id];
-      if (server.is_lost || interval.map.servers(server_id).zone() != zone) continue;
-      fault_count = std::min(fault_count, server.fault_count);
-      rate_while_evicted = std::min(rate_while_evicted, server.rate_while_evicted);
-    }
-    const bool was_evicted = fault_count > 1;
-    const base::Duration min_loss = kMaxExcess / std::max(fault_count, 1);
-    if (zones.get_excess(zone) < min_loss * trial_.get_backoff_factor() ||
-        zones.get_majority_loss(zone) < base::scale_duration(min_loss, kMinSharedSuspicion)) {
-      continue;
-    }
-    // Without the zone, the other machines keep at least their part of the reference rate.
-    const double remaining_fraction = compute_remaining_fraction(zone, interval);
-    const double rate = zones.get_progress(zone) * reference_rate;
-    const bool is_faster_without =
-        rate < remaining_fraction * reference_rate ||
-        (was_evicted && EvictionTrial::kMinGain * rate < rate_while_evicted);
-    if (remaining_fraction == 0 || !is_faster_without) continue;
-    evict_zone(zone, was_evicted ? kMaxFaultCount : kSlowFaultCount, interval);
-    return trial_.start(rate, /*is_eviction=*/true, update_time_);
-  }
-}
-
 void ShareController::judge_slowest_server(const Interval& interval) {
   if (trial_.is_settling(update_time_)) return;
   protocol::ServerId slowest_id = 0;
@@ -319,19 +276,20 @@ void ShareController::judge_slowest_server(const Interval& interval) {
   const bool was_evicted = slowest.fault_count > 1;
   const bool is_eviction = is_severe || ((is_intermittent(slowest) || is_on_probation(slowest)) &&
                                          !interval.observations[slowest_id].lacks_capacity);
-  const pb::ShardMap::Server& location = interval.map.servers(slowest_id);
-  const int min_fault_count = was_evicted ? kMaxFaultCount : kSlowFaultCount;
-  if (is_eviction && is_zone_slow(location.zone(), interval)) {
-    evict_zone(location.zone(), min_fault_count, interval);
-  } else if (is_eviction) {
-    const std::string_view reason =
-        is_severe || !is_intermittent(slowest)
-            ? "it is too slow: the job waits for it"
-            : "it is too slow: it stalls intermittently, and workers wait for it";
+  if (is_eviction) {
+    const pb::ShardMap::Server& location = interval.map.servers(slowest_id);
+    const bool evicts_zone = is_zone_slow(location.zone(), interval);
+    std::string reason = is_severe || !is_intermittent(slowest)
+                             ? "it is too slow: the job waits for it"
+                             : "it is too slow: it stalls intermittently, and workers wait for it";
+    if (evicts_zone)
+      reason = fmt::format("it is too slow, like most machines of zone {}", location.zone());
     for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-      if (interval.map.servers(server_id).machine() == location.machine() &&
-          get_suspicion(server_id) >= kMinSharedSuspicion) {
-        evict_server(server_id, min_fault_count, reason);
+      const pb::ShardMap::Server& other = interval.map.servers(server_id);
+      if (evicts_zone ? other.zone() == location.zone()
+                      : other.machine() == location.machine() &&
+                            get_suspicion(server_id) >= kMinSharedSuspicion) {
+        evict_server(server_id, was_evicted ? kMaxFaultCount : kSlowFaultCount, reason);
       }
     }
   } else {
@@ -342,39 +300,9 @@ void ShareController::judge_slowest_server(const Interval& interval) {
          fmt::format(
              "is slower than the others, and keeps {:.0f}% of an even share of the replicas",
              100 * slowest.share)});
-    // No replica is rebalanced while any server has an excess.
-    for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id)
-      scores_.reset_score(server_id);
+    reset_scores();  // No replica is rebalanced while any has an excess.
   }
-  scores_.get_zones().record_machine_verdict(location.zone());
   trial_.start((1 - severity) * scores_.get_normal_rate(), is_eviction, update_time_);
-}
-
-void ShareController::evict_zone(const std::string& zone, int min_fault_count,
-                                 const Interval& interval) {
-  const std::string reason = fmt::format("it is too slow, like most machines of zone {}", zone);
-  for (protocol::ServerId server_id = 0; server_id < servers_.size(); ++server_id) {
-    if (interval.map.servers(server_id).zone() == zone)
-      evict_server(server_id, min_fault_count, reason);
-  }
-  scores_.get_zones().reset();
-}
-
-// Returns the fraction of the machines that would have a share without the zone, or 0 if the job
-// cannot do without it.
-double ShareController::compute_remaining_fraction(const std::string& zone,
-                                                   const Interval& interval) const {
-  const size_t machine_count =
-      count_machines(interval.map, interval.observations, [](auto) { return true; });
-  const size_t remaining_count = count_machines(interval.map, interval.observations, [&](auto id) {
-    return interval.map.servers(id).zone() != zone && !is_evicted(id);
-  });
-  // When most machines look slow, the cause is overload or the network.
-  if (zone.empty() || remaining_count < protocol::get_replica_count(interval.map) ||
-      2 * remaining_count < machine_count) {
-    return 0;
-  }
-  return static_cast<double>(remaining_count) / static_cast<double>(machine_count);
 }
 
 // Requires that most of its machines are slow or on probation, and that the job can do without it.
@@ -387,8 +315,12 @@ bool ShareController::is_zone_slow(const std::string& zone, const Interval& inte
     return is_in_zone(id) &&
            (is_on_probation(servers_[id]) || get_suspicion(id) >= kMinSharedSuspicion);
   });
-  return slow_count > 1 && 2 * slow_count > count_if(is_in_zone) &&
-         compute_remaining_fraction(zone, interval) > 0;
+  const size_t remaining_count =
+      count_if([&](auto id) { return !is_in_zone(id) && !is_evicted(id); });
+  // When most machines look slow, the cause is overload or the network.
+  return !zone.empty() && slow_count > 1 && 2 * slow_count > count_if(is_in_zone) &&
+         remaining_count >= protocol::get_replica_count(interval.map) &&
+         2 * remaining_count >= count_if([](auto) { return true; });
 }
 
 void ShareController::restore_share(Server& server, const Interval& interval) const {

@@ -34,9 +34,8 @@ struct ServerObservation {
 // job has lost most of the time of those waits, if it stalls repeatedly, or if it has just returned
 // from an eviction. Otherwise it loses a quarter of its share. A verdict covers one machine, or one
 // zone if most of its machines are slow, and EvictionTrial measures its result. Waits at the normal
-// rate count a little, and only while the verdicts pay. A lack of capacity evicts no server. A zone
-// is also evicted by its own score (see ZoneScores), if the job is slower than it would be without
-// that zone. See journal/eviction-trials.md.
+// rate count a little, and only while the verdicts pay. A lack of capacity evicts no server. See
+// journal/eviction-trials.md.
 //
 // A server also loses its share while it is unreachable, when it has been replaced, and when it
 // fails repeatedly. After a probation that grows with each fault, the share doubles in steps.
@@ -98,7 +97,6 @@ class ShareController {
     base::Duration healthy_duration{};    // Towards the next increase of the share.
     base::TimePoint fault_time;           // When fault_count last changed.
     std::optional<uint64_t> incarnation;  // Unset before the first update.
-    double rate_while_evicted = 0;        // The job's normal rate when its last eviction ended.
     bool is_lost = false;
     std::optional<uint64_t> transferred_bytes;
     base::TimePoint unhealthy_time;  // The latest.
@@ -117,7 +115,6 @@ class ShareController {
     base::Duration duration{};
     std::vector<int> replica_counts;
     std::vector<bool> is_awaited;  // By log-only replicas.
-    std::vector<bool> has_unsynced_replica;
     bool is_fully_synced = true;
     bool is_shard_unavailable = false;  // Some shard has no synced replica on a live server.
     // By server ID: the other machines can take its replicas.
@@ -140,10 +137,7 @@ class ShareController {
   void add_fault(Server& server, int min_fault_count) const;
   void evict_server(protocol::ServerId server_id, int min_fault_count, std::string_view reason);
   double get_suspicion(protocol::ServerId server_id) const;
-  void judge_zones(const Interval& interval);
   void judge_slowest_server(const Interval& interval);
-  void evict_zone(const std::string& zone, int min_fault_count, const Interval& interval);
-  double compute_remaining_fraction(const std::string& zone, const Interval& interval) const;
   bool is_zone_slow(const std::string& zone, const Interval& interval) const;
   void restore_share(Server& server, const Interval& interval) const;
   bool can_end_probation(const Server& server) const;

@@ -236,10 +236,12 @@ class SlowZoneVerdictTest : public ShareControllerWithZonesTest {
   }
 };
 
+// An expected failure: journal/bugs/slow-zone-is-missed-after-other-faults.md.
 TEST_F(SlowZoneVerdictTest, AZoneWithMostOfItsNormalBytesIsEvictedIfTheJobIsFasterWithoutIt) {
   bytes_per_second = kNormalRate * 6 / 10;
   slow_down_zone(kNormalRate / 5);
-  EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 4, 7}));
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(list_evicted_servers(), (std::vector<protocol::ServerId>{1, 4, 7})), "");
 }
 
 // An expected failure: journal/bugs/slow-zone-is-missed-after-other-faults.md.
