@@ -62,7 +62,7 @@ def test_open_windows_and_unadmitted_keys_are_restored(tmp_path):
     ids=["lr", "fm", "dcn"])
 def test_warm_started_model_has_the_same_quality(start_train, tmp_path, model_arguments):
     paths = [write_csv(tmp_path / f"{seed}.csv", draw_clicks(row_count, seed))
-             for seed, row_count in enumerate([2000, 30_000, 5000])]
+             for seed, row_count in enumerate([2000, 30_000, 50_000])]
     first_night = FinishedJob(tmp_path / "first", *model_arguments, "--data", paths[0])
     arguments = [*model_arguments, "--data", paths[1], "--validation", paths[2], "--epochs", 1,
                  "--unit-size", 100, "--init-model", first_night.model_directory]
@@ -75,7 +75,7 @@ def test_warm_started_model_has_the_same_quality(start_train, tmp_path, model_ar
     destroy_disks(train)
     snapshot = list_snapshots(train.output_directory)[-1]
     predictions = run_spotps("predict", "--model", snapshot, "--data", paths[2]).stdout.split()
-    assert len(predictions) == 5000
+    assert len(predictions) == 50_000
     FinishedJob(tmp_path / "continued", *model_arguments, "--data", paths[0], "--init-model",
                 snapshot)
 
