@@ -270,3 +270,28 @@ An [independent review](review-of-server-speed-0.6.0.md) of `4b7d3ea6`, `490157c
 | `FleetSimulation`, `ServerFixture`, `disk_faults.cc` | As strict. The new faults are off by default. |
 | `test_changed_url_without_a_version_publishes_nothing` | As strict. It expects exit status 4 instead of 1. |
 | The deleted scripts of `tests/open_bugs/fleet` | Narrower: their replacements are unit tests and simulations, and not real processes |
+
+## Repeated runs of the tests that changed from f1e61f1c to 16f8d27c
+
+An independent test, with about six runnable threads for each core of a processor with VNNI. The verdicts are model-labelled.
+
+| Test | Verdict |
+|---|---|
+| `test_sealed_job_is_not_exported_for_new_contents` | The test was outdated, and the message is right. It is now stricter: it follows each of the two instructions, takes the job's ID from the message, and checks the model's counts. |
+| `test_dcn_ranks_as_without_weights_if_they_depend_only_on_the_label` | **Looser: 0.2 instead of 0.15,** which failed 7 of 60 runs. The difference of the log-odds is 0.138 with a standard deviation of 0.010, as between two unweighted jobs; one worker does not reduce it. On f1e61f1c it is 0.18 to infinite, and each case fails 9 of 10 runs. |
+| `test_warm_started_model_has_the_same_quality` | As strict: the same training, fault and limit, with 50,000 validation rows instead of 5,000. For `dcn`, the standard deviation of the ratio of the losses fell from 0.29% to 0.16%, against a limit of 1%. It had not failed, but reached 0.87%. |
+| The two tests of the refusal of `$1.50`, removed in 3a3f805a | Rightly removed. They required a refusal that no release had, and that ended jobs which 0.5.0 trains. One new test requires that such jobs train, and a strict expected failure shows the reopened bug, for text but not for Parquet. |
+| `runs_test.cc`, in c85b88d6 | As strict: the old test keeps its fleet and its limits. By the formula, the new one's 7 would be 5 before 3da6da0c, and its 5 would be 7.5 before 0fba5545. Both are seeded simulations. |
+| `runs_test.cc`, in 080fdfde | Stricter, by reading: the same limits with a `run_time` of 100 ms instead of 1 s, which without that commit caps a run at 5 units, where 7 are expected. |
+
+Nobody else has checked the first three changes.
+
+The other new and changed Python tests had no failure in 15 runs each, or 30 for those of models and the gate. Nor had the older tests of `dcn`, in at least 15 runs each. The smallest margins of their scalar comparisons:
+
+| Test | Runs | Mean | Standard deviation | Limit | Margin, in standard deviations |
+|---|---|---|---|---|---|
+| `test_rare_label_is_calibrated` | 38 | 0.001102 | 0.000012 | 0.001040 | 5.2 |
+| `test_many_cross_layers_learn_heavy_tailed_columns` | 37 | 0.3989 | 0.0025 | 0.4140 | 6.1 |
+| `test_rare_empty_cell_is_learnt_if_its_labels_differ` | 30 | 0.4330 | 0.0045 | 0.4011 | 7.0 |
+
+The margins of the gate's own decisions were not measured.
