@@ -120,6 +120,20 @@ The slowest reassignment took 5.4 s.
 
 Without a fault, one server lost a quarter of its replicas as slower than the others.
 
+## Small jobs
+
+`train` at `794ca266` alternated three times with 0.5.0 on an idle machine; seconds from start to exit.
+
+| Job | 0.5.0 | Now |
+|---|---|---|
+| `dcn`, 2M rows, two workers on 8 cores | 21.1 (20.2-22.1) | 20.5 (20.4-20.8) |
+| `dcn`, 5M rows, seven workers on 32 cores | 26.1 (25.7-26.4) | 25.7 (25.4-25.9) |
+| `lr`, 20M rows of text, 16 cores | 2.29 (2.17-2.33) | **2.57 (2.54-2.63)** |
+| `fm`, the same | 11.2 (10.8-11.3) | **11.6 (11.4-11.9)** |
+
+The small `dcn` jobs gain nothing; I did not record whether that processor has VNNI. On another machine `lr` took 2.0 s with both versions, of which the cluster's start had 0.09 s more now.
+The rest of the first machine's 0.3 s is unexplained.
+
 ## What stands in the way
 
 - **The export,** 26 to 31 s, which [this store's links limit](start-and-end.md). With the 5 s of planning and the 2 s of publication, that is 0.2 times the limit on Zen 3, and would be 0.4 on Zen 5.

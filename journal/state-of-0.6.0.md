@@ -10,7 +10,8 @@
 - There are no fixtures of 0.5.0's unfinished jobs and snapshots. Upgrades were tested with a real build of it.
 - The gate's table has no published night among 126 broken ones, and none refused among 135 sound ones, for one seed and without `fm` and `mf`. A custom job's validation was measured at 5M rows, not 50M.
 - Several open bugs have no test that is expected to fail; their records say so.
-- `lr` is [about 3% slower](train-start.md) than in 0.4.0.
+- `lr` is [about 3% slower](train-start.md) than in 0.4.0, and on one machine took [0.3 s longer](deep-night-speed.md#small-jobs) than in 0.5.0.
+- Nobody else has checked the last changes to three statistical and life-cycle tests, or the two slow-zone tests that became expected failures; see [the changed tests](loosened-tests.md).
 
 ## Leads
 
