@@ -295,3 +295,13 @@ The other new and changed Python tests had no failure in 15 runs each, or 30 for
 | `test_rare_empty_cell_is_learnt_if_its_labels_differ` | 30 | 0.4330 | 0.0045 | 0.4011 | 7.0 |
 
 The margins of the gate's own decisions were not measured.
+
+## Three tests that failed at b6e1e8d4
+
+Nobody else has checked these changes yet.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_case_16_flipped_bit_affects_only_its_server` | It still required the exit that [was the bug](bugs/damaged-wal-stops-server.md) | The server must name the file, keep running and match its replicas, as for a checkpoint |
+| `test_dcn_accepts_weights_of_a_label_and_one_outlier` | After one pass over 5,000 rows the network sometimes keeps under half of `lr`'s gain, and the gate rightly refuses it | Three epochs, with the whole gate; 48 of 48 runs passed |
+| `test_interrupted_replays_of_the_wal_accumulate` | It allowed six restarts, and five or six are needed, at `f1e61f1c` too. The failed run had replayed four fifths of its WAL. | **Looser:** ten restarts. The expected failure still fails. A repeated replay without read-ahead needed as many, and was not kept. |

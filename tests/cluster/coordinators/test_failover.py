@@ -317,13 +317,7 @@ def test_case_16_flipped_bit_affects_only_its_server(start_job, add_server, tmp_
     added_server = add_server(job)
     wait_until(lambda: "listens on" in added_server.read_log(), "the server has started")
     signal_pids(coordinator_pids, SIGCONT)
-    if find_file is find_first_segment:
-        assert added_server.wait_for_exit() == 1
-        assert str(path) in added_server.read_log()
-        shutil.rmtree(tmp_path / "added")
-        added_server = add_server(job)
-    else:  # A damaged checkpoint costs only its replica.
-        wait_until(lambda: f"{path} is corrupt" in added_server.read_log(), "the file is named")
+    wait_until(lambda: f"{path} is corrupt" in added_server.read_log(), "the file is named")
     wait_for_added_replicas(job)
     job.check_replicas_match()
     assert added_server.is_running()

@@ -107,8 +107,9 @@ def test_dcn_accepts_weights_of_a_label_and_one_outlier(tmp_path, weighted_rows)
     weights = np.where(rows["label"], 1, 1000 if weighted_rows == "non-clicks" else 1)
     weights[rows["label"].argmax()] = 10**6 if weighted_rows == "one click" else 1
     job = FinishedJob(tmp_path / "out", "--model=dcn", "--hidden-units=8", "--weight-column=w",
+                      "--epochs=3",
                       "--data", write_csv(tmp_path / "data.csv", rows | {"w": weights}))
-    assert job.read_report()["example_count"] == 5000
+    assert job.read_report()["example_count"] == 3 * 5000
 
 
 def write_heavy_positives(path, positive_weight):

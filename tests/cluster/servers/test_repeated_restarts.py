@@ -11,7 +11,8 @@ from harness import wait_until
 from server_group import MEBIBYTE, ServerGroup
 
 MIN_WAL_BYTES = 120 * MEBIBYTE
-RESTART_COUNT = 6
+# Five or six suffice. Without checkpoints during a replay, no count does.
+RESTART_COUNT = 10
 # Units that were staged before the first kill commit without any server.
 MAX_STAGED_UNIT_COUNT = 16
 
